@@ -1,5 +1,6 @@
 package io.tierlog.broker;
 
+import io.tierlog.broker.write.PartitionTransactions;
 import io.tierlog.common.PartitionId;
 import io.tierlog.common.RequestException;
 import io.tierlog.coordinator.TransactionService;
@@ -9,6 +10,7 @@ import io.tierlog.metadata.MetadataImage;
 import io.tierlog.metadata.Topic;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
@@ -42,12 +44,21 @@ final class LocalTransactionRequests implements TransactionRequest.Sender {
         if (service != null
                 && topic != null
                 && request instanceof TransactionRequest.Complete(PartitionId target, Outcome outcome)) {
-            Shard owner = shards.get(target.getShardIndex(shards.size()));
-            return owner.callOnShard(() ->
-                    owner.getReplica(target).requireWriter(-1).getTransactions().completeTransaction(outcome));
+            return callPartition(target, transactions -> transactions.completeTransaction(outcome));
+        }
+        if (service != null && topic != null && request instanceof TransactionRequest.Persist persist) {
+            return callPartition(persist.target(), transactions -> transactions.persistTransaction(persist));
         }
         return CompletableFuture.failedFuture(new RequestException(
                 Errors.COORDINATOR_NOT_AVAILABLE,
                 "The broker does not serve partition=%s yet".formatted(request.target())));
+    }
+
+    private CompletableFuture<TransactionRequest.Response> callPartition(
+            PartitionId target,
+            Function<PartitionTransactions, CompletableFuture<TransactionRequest.Response>> action) {
+        Shard owner = shards.get(target.getShardIndex(shards.size()));
+        return owner.callOnShard(
+                () -> action.apply(owner.getReplica(target).requireWriter(-1).getTransactions()));
     }
 }

@@ -89,11 +89,7 @@ public final class TransactionService {
             case TransactionRequest.Enlist enlist -> groups.transactions().enlistParticipant(enlist);
             case TransactionRequest.Resolve resolve -> groups.transactions().resolveTransaction(resolve);
             case TransactionRequest.Complete complete -> groups.participant().completeTransaction(complete.outcome());
-            case TransactionRequest.Persist _ ->
-                groups.log()
-                        .confirmLeadership()
-                        .thenCompose(_ -> groups.log().awaitCommit(true))
-                        .thenApply(_ -> TransactionRequest.Response.DONE);
+            case TransactionRequest.Persist persist -> groups.participant().persistTransaction(persist);
         }));
     }
 

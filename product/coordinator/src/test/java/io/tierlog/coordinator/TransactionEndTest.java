@@ -4,6 +4,7 @@ import static io.tierlog.simulatedio.ExpectedFailures.assertPromise;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tierlog.common.PartitionId;
+import io.tierlog.coordinator.participant.Loss;
 import io.tierlog.coordinator.participant.TransactionRequest;
 import io.tierlog.metadata.Topic;
 import io.tierlog.simulatedio.ExpectedFailure;
@@ -41,7 +42,7 @@ class TransactionEndTest {
         PartitionId partitionId =
                 OffsetsTopic.findPartition(broker.getImage().getTopic(Topic.OFFSETS_TOPIC_NAME), "billing");
         broker.await(broker.sendRequest(new TransactionRequest.Resolve(
-                partitionId, partitionId, producer.identity, 0, TransactionRequest.Cause.OPERATOR_ABORT)));
+                partitionId, partitionId, producer.identity, 0, TransactionRequest.Cause.OPERATOR_ABORT, Loss.NONE)));
         assertProducerIsFenced();
     }
 

@@ -188,6 +188,11 @@ public record MetadataImage(
         return topics.get(topicId);
     }
 
+    /** Returns whether any topic has {@code remote.ack.enable} at present. */
+    public boolean hasRemoteAckTopic() {
+        return topics.values().stream().anyMatch(topic -> topic.config().remoteAckEnabled());
+    }
+
     public @Nullable Topic getTopic(String name) {
         UUID topicId = topicIdsByName.get(name);
         return topicId == null ? null : topics.get(topicId);

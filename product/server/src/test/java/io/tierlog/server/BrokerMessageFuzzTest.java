@@ -12,6 +12,7 @@ import io.tierlog.common.format.BatchBlock;
 import io.tierlog.common.format.Checksums;
 import io.tierlog.common.format.Decoder;
 import io.tierlog.common.format.ZstdCodec;
+import io.tierlog.coordinator.participant.Loss;
 import io.tierlog.coordinator.participant.Outcome;
 import io.tierlog.coordinator.participant.ProducerIdentity;
 import io.tierlog.coordinator.participant.TransactionCodec;
@@ -35,9 +36,10 @@ class BrokerMessageFuzzTest {
     private static final Outcome OUTCOME = new Outcome(PRODUCER, 5, true, true, false);
     private static final List<TransactionRequest> REQUESTS = List.of(
             new TransactionRequest.Enlist(PARTITION, PARTITION, PRODUCER, new TransactionalWrite("billing", true)),
-            new TransactionRequest.Resolve(PARTITION, PARTITION, PRODUCER, 5, TransactionRequest.Cause.LOST_TAIL),
+            new TransactionRequest.Resolve(
+                    PARTITION, PARTITION, PRODUCER, 5, TransactionRequest.Cause.ROUTINE, Loss.TAIL),
             new TransactionRequest.Complete(PARTITION, OUTCOME),
-            new TransactionRequest.Persist(PARTITION));
+            new TransactionRequest.Persist(PARTITION, PRODUCER, 7, true, false));
 
     private final UnpooledByteBufAllocator allocator = new UnpooledByteBufAllocator(false);
     private final ZstdCodec codec = new ZstdCodec(allocator);
@@ -60,7 +62,7 @@ class BrokerMessageFuzzTest {
 
     private static void decodeTransactionResponse(RandomGenerator random) throws IOException {
         ByteBuf message = Unpooled.buffer();
-        TransactionCodec.writeResponse(message, new TransactionRequest.Response("billing", 5, OUTCOME));
+        TransactionCodec.writeResponse(message, new TransactionRequest.Response("billing", 5, true, OUTCOME));
         Decoder.decodeAll("response", mutateBuffer(message, random), TransactionCodec::readResponse);
     }
 

@@ -35,6 +35,7 @@ public final class AppendOperation implements Runnable, ValidationScheduler.Task
     private long logStartOffset;
     private int throttleTimeMs;
     private int waitedTicks;
+    private boolean uploadRequired;
     private long confirmedOriginalOffset = -1;
     private @Nullable RequestException failure;
 
@@ -104,6 +105,15 @@ public final class AppendOperation implements Runnable, ValidationScheduler.Task
 
     boolean waitsForIsr() {
         return waitForIsr;
+    }
+
+    /** Makes the acknowledgement wait for the bucket, whatever the topic's setting. */
+    void requireUpload() {
+        uploadRequired = true;
+    }
+
+    boolean isUploadRequired() {
+        return uploadRequired;
     }
 
     boolean isExpedited() {

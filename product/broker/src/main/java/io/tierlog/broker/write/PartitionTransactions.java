@@ -9,18 +9,19 @@ import io.tierlog.common.io.Clock;
 import io.tierlog.common.io.EventLoop;
 import io.tierlog.common.transaction.OpenTransaction;
 import io.tierlog.common.transaction.TransactionMarkers;
+import io.tierlog.coordinator.participant.Loss;
 import io.tierlog.coordinator.participant.Outcome;
 import io.tierlog.coordinator.participant.ProducerIdentity;
 import io.tierlog.coordinator.participant.TransactionParticipant;
 import io.tierlog.coordinator.participant.TransactionRequest;
 import io.tierlog.coordinator.participant.TransactionalWrite;
+import io.tierlog.metadata.RemoteLog;
 import io.tierlog.storage.LocalLog;
 import io.tierlog.storage.LogTransactions;
 import io.tierlog.tiering.PartitionTiering;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
@@ -28,16 +29,27 @@ import org.jspecify.annotations.Nullable;
 /** Connects the {@link TransactionParticipant} of one partition in one leader epoch to its log. Owned by the shard's event loop. */
 public final class PartitionTransactions implements TransactionParticipant.Log {
 
+    /** What the partition's writer does for transactions. Its futures fail with {@link RequestException}. */
+    interface Writer {
+        /** Appends within the call or throws, and reports the acknowledgement later. */
+        void appendMarker(ByteBuf marker, AppendCallback callback);
+
+        CompletableFuture<Void> confirmLeadership(int timeoutMs);
+
+        CompletableFuture<Void> awaitBucket(long endOffset, int timeoutMs);
+    }
+
+    private static final int TIMEOUT_MS = 5_000;
+
     private final Clock clock;
     private final ServedPartition partition;
     private final LocalLog log;
     private final PartitionTiering tiering;
     private final TransactionRouter router;
     private final LogTransactions index;
-    private final BiConsumer<ByteBuf, AppendCallback> markerWriter;
+    private final Writer writer;
     private final TransactionParticipant participant;
 
-    /** {@code markerWriter} appends within the call or throws, and reports the acknowledgement later. */
     PartitionTransactions(
             Clock clock,
             EventLoop loop,
@@ -45,14 +57,14 @@ public final class PartitionTransactions implements TransactionParticipant.Log {
             LocalLog log,
             PartitionTiering tiering,
             TransactionRouter router,
-            BiConsumer<ByteBuf, AppendCallback> markerWriter) {
+            Writer writer) {
         this.clock = clock;
         this.partition = partition;
         this.log = log;
         this.tiering = tiering;
         this.index = log.getTransactions();
 
-        this.markerWriter = markerWriter;
+        this.writer = writer;
         this.router = router;
         this.participant = new TransactionParticipant(log.getPartitionId(), loop, this, router::getImage, router);
         participant.resumeTransactions();
@@ -60,6 +72,10 @@ public final class PartitionTransactions implements TransactionParticipant.Log {
 
     public CompletableFuture<TransactionRequest.Response> completeTransaction(Outcome outcome) {
         return participant.completeTransaction(outcome);
+    }
+
+    public CompletableFuture<TransactionRequest.Response> persistTransaction(TransactionRequest.Persist request) {
+        return participant.persistTransaction(request);
     }
 
     public CompletableFuture<TransactionRequest.Response> abortTransaction(ProducerIdentity producer) {
@@ -106,6 +122,11 @@ public final class PartitionTransactions implements TransactionParticipant.Log {
         }
     }
 
+    /** See {@link TransactionParticipant#hasRemoteAck}. */
+    boolean hasRemoteAck(ByteBuf batch) {
+        return participant.hasRemoteAck(RecordBatches.getProducerId(batch, batch.readerIndex()));
+    }
+
     void close() {
         participant.close(partition.createNotLeaderException());
     }
@@ -129,9 +150,28 @@ public final class PartitionTransactions implements TransactionParticipant.Log {
     }
 
     @Override
-    public boolean precedesLostTail(long producerId) {
-        return getFirstOffset(producerId) < partition.getRemoteLog().findLostEndOffset()
-                && !partition.getTopic().config().remoteAckEnabled();
+    public Loss findLossAfterFirstWrite(long producerId) {
+        return Loss.findLossAbove(getRemoteLog(), getFirstOffset(producerId));
+    }
+
+    @Override
+    public RemoteLog getRemoteLog() {
+        return partition.getRemoteLog();
+    }
+
+    @Override
+    public CompletableFuture<Void> confirmLeadership() {
+        return writer.confirmLeadership(TIMEOUT_MS);
+    }
+
+    @Override
+    public CompletableFuture<Void> awaitUpload() {
+        return writer.awaitBucket(log.getEndOffset(), TIMEOUT_MS);
+    }
+
+    @Override
+    public boolean requiresUpload(Outcome outcome) {
+        return partition.getTopic().config().remoteAckEnabled();
     }
 
     @Override
@@ -148,7 +188,7 @@ public final class PartitionTransactions implements TransactionParticipant.Log {
             throw new RequestException(Errors.KAFKA_STORAGE_ERROR, "The tail cache of %s is full".formatted(partition));
         }
         CompletableFuture<Long> result = new CompletableFuture<>();
-        markerWriter.accept(marker, AppendCallback.completeFuture(result));
+        writer.appendMarker(marker, AppendCallback.completeFuture(result));
         return result;
     }
 

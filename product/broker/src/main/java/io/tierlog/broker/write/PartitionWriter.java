@@ -25,7 +25,7 @@ import org.apache.kafka.common.protocol.Errors;
  * The write path of one partition in one leader epoch: it appends batches and acknowledges them. Owned by the shard's
  * event loop.
  */
-public final class PartitionWriter {
+public final class PartitionWriter implements PartitionTransactions.Writer {
     private static final int MIN_CONFIRMATION_TIMEOUT_MS = 1_000;
     private static final int MARKER_TIMEOUT_MS = 5_000;
 
@@ -40,6 +40,7 @@ public final class PartitionWriter {
     private final TailCursor tailCursor;
     private final RetryCheck retryCheck;
     private final long renameOffset;
+    private final ShardLink<AppendQueue> localLink;
     private final RemoteAcknowledgements remoteAcknowledgements;
 
     private final ArrayDeque<AppendOperation> awaitingCommit = new ArrayDeque<>(0);
@@ -63,22 +64,8 @@ public final class PartitionWriter {
         this.leader = leader;
         this.appendQueue = appendQueue;
         this.admission = new WriteAdmission(clock, partition, log, tiering, leader, appendQueue);
-        ShardLink<AppendQueue> localLink = ShardLink.connectLoops(loop, loop, appendQueue);
-        this.transactions = new PartitionTransactions(
-                clock, loop, partition, log, tiering, transactionRouter, (marker, callback) -> {
-                    AppendOperation operation = new AppendOperation(
-                            localLink,
-                            log.getPartitionId(),
-                            LogPosition.NO_EPOCH,
-                            marker,
-                            true,
-                            false,
-                            MARKER_TIMEOUT_MS,
-                            null,
-                            callback);
-                    appendBatch(operation);
-                    awaitAcknowledgement(operation);
-                });
+        this.localLink = ShardLink.connectLoops(loop, loop, appendQueue);
+        this.transactions = new PartitionTransactions(clock, loop, partition, log, tiering, transactionRouter, this);
         this.tailCursor = tailCursor;
         this.renameOffset = findRenameOffset(partition);
         this.retryCheck = new RetryCheck(loop, partition, log, tiering, appendQueue.getComparisonWorker());
@@ -103,6 +90,23 @@ public final class PartitionWriter {
     public PartitionTransactions getTransactions() {
         return transactions;
     }
+
+    @Override
+    public void appendMarker(ByteBuf marker, AppendCallback callback) {
+        AppendOperation operation = new AppendOperation(
+                localLink,
+                log.getPartitionId(),
+                LogPosition.NO_EPOCH,
+                marker,
+                true,
+                false,
+                MARKER_TIMEOUT_MS,
+                null,
+                callback);
+        appendBatch(operation);
+        awaitAcknowledgement(operation);
+    }
+
     /** Appends the batch of {@code operation}, or finds its original if it is a retry; throws if it is refused. */
     void appendBatch(AppendOperation operation) {
         if (operation.waitsForIsr()) {
@@ -120,6 +124,9 @@ public final class PartitionWriter {
                         () -> appendQueue.submitOperation(operation),
                         operation::failAppend)) {
             return;
+        }
+        if (!isMarker && operation.getTransaction() != null && transactions.hasRemoteAck(batch)) {
+            operation.requireUpload();
         }
         AppendedBatch original;
         try {
@@ -198,21 +205,26 @@ public final class PartitionWriter {
      */
     void refuseAfterConfirmation(AppendOperation operation, RequestException refusal) {
         operation.releaseBatch();
-        CompletableFuture<Void> confirmation = leader.confirmLeadership();
-        Timer timer = loop.schedule(
-                Duration.ofMillis(Math.max(operation.getTimeoutMs(), MIN_CONFIRMATION_TIMEOUT_MS)),
-                () -> confirmation.cancel(false));
-        confirmation.whenComplete((_, _) -> timer.cancel());
         loop.handleCompletion(
-                confirmation,
+                confirmLeadership(Math.max(operation.getTimeoutMs(), MIN_CONFIRMATION_TIMEOUT_MS)),
                 _ -> operation.failAppend(refusal),
                 _ -> operation.failAppend(partition.createNotLeaderException()));
+    }
+
+    @Override
+    public CompletableFuture<Void> confirmLeadership(int timeoutMs) {
+        CompletableFuture<Void> confirmation = leader.confirmLeadership();
+        Timer timer = loop.schedule(Duration.ofMillis(timeoutMs), () -> confirmation.cancel(false));
+        confirmation.whenComplete((_, _) -> timer.cancel());
+        return confirmation.exceptionallyCompose(
+                _ -> CompletableFuture.failedFuture(partition.createNotLeaderException()));
     }
 
     /**
      * Completes on the shard once the records below {@code endOffset} are committed and in the bucket, whatever the topic's settings.
      * It fails with a retriable {@link RequestException} after {@code timeoutMs}, during a store outage or at the end of the leadership.
      */
+    @Override
     public CompletableFuture<Void> awaitBucket(long endOffset, int timeoutMs) {
         CompletableFuture<Void> result = new CompletableFuture<>();
         remoteAcknowledgements.awaitBucket(
@@ -341,7 +353,7 @@ public final class PartitionWriter {
     }
 
     private boolean waitsForBucket(AppendOperation operation) {
-        return isRemoteAckEnabled() && operation.waitsForIsr();
+        return (isRemoteAckEnabled() || operation.isUploadRequired()) && operation.waitsForIsr();
     }
 
     private void answerAfterUpload(AppendOperation operation, long endOffset, Runnable answer) {

@@ -101,8 +101,16 @@ public sealed interface GroupRecord {
             List<PartitionId> targetPartitions)
             implements GroupChange {}
 
-    /** A partition of an open transaction, and the end of its last lost tail when it was added. */
-    record Participant(PartitionId partitionId, long lostEndOffset) {}
+    /**
+     * A partition of an open transaction.
+     *
+     * @param lostEndOffset the end of its last lost tail when it was added
+     * @param remoteAck whether it had {@code remote.ack.enable} then, so that all writes of the transaction to it wait for the bucket
+     */
+    record Participant(
+            PartitionId partitionId,
+            long lostEndOffset,
+            @AddedField boolean remoteAck) {}
 
     record TransactionDecision(Outcome outcome, List<PartitionId> pendingParticipants) {}
 

@@ -1,6 +1,7 @@
 package io.tierlog.coordinator.log;
 
 import io.tierlog.common.PartitionId;
+import io.tierlog.metadata.RemoteLog;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -22,9 +23,8 @@ public final class StateLog {
         return channel.getPartitionId();
     }
 
-    /** See {@link RemoteLog#findLostEndOffset}. */
-    public long findLostEndOffset() {
-        return channel.getRemoteLog().findLostEndOffset();
+    public RemoteLog getRemoteLog() {
+        return channel.getRemoteLog();
     }
 
     public void writeRecord(GroupRecord record) {

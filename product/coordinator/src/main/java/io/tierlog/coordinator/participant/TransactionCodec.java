@@ -27,10 +27,15 @@ public final class TransactionCodec {
                 IdCodec.writePartitionId(output.writeByte(2), resolve.participant());
                 writeProducer(output, resolve.producer())
                         .writeLong(resolve.number())
-                        .writeByte(resolve.cause().ordinal());
+                        .writeByte(resolve.cause().ordinal())
+                        .writeByte(resolve.loss().ordinal());
             }
             case TransactionRequest.Complete complete -> writeOutcome(output.writeByte(3), complete.outcome());
-            case TransactionRequest.Persist _ -> output.writeByte(4);
+            case TransactionRequest.Persist persist ->
+                writeProducer(output.writeByte(4), persist.producer())
+                        .writeLong(persist.lostEndOffset())
+                        .writeBoolean(persist.survivesLostTail())
+                        .writeBoolean(persist.requiresOpenTransaction());
         }
     }
 
@@ -47,9 +52,12 @@ public final class TransactionCodec {
                         IdCodec.readPartitionId(input),
                         readProducer(input),
                         input.readLong(),
-                        TransactionRequest.Cause.values()[input.readByte()]);
+                        TransactionRequest.Cause.values()[input.readByte()],
+                        Loss.values()[input.readByte()]);
             case 3 -> new TransactionRequest.Complete(target, readOutcome(input));
-            case 4 -> new TransactionRequest.Persist(target);
+            case 4 ->
+                new TransactionRequest.Persist(
+                        target, readProducer(input), input.readLong(), input.readBoolean(), input.readBoolean());
             default -> throw new CorruptDataException("A transaction request has an unknown type=" + type);
         };
     }
@@ -58,6 +66,7 @@ public final class TransactionCodec {
         Outcome outcome = response.outcome();
         writeString(output.writeShort(Errors.NONE.code()), response.transactionalId())
                 .writeLong(response.number())
+                .writeBoolean(response.remoteAck())
                 .writeBoolean(outcome != null);
         if (outcome != null) {
             writeOutcome(output, outcome);
@@ -75,7 +84,10 @@ public final class TransactionCodec {
         return error != Errors.NONE
                 ? CompletableFuture.failedFuture(new RequestException(error, readString(input)))
                 : CompletableFuture.completedFuture(new TransactionRequest.Response(
-                        readString(input), input.readLong(), input.readBoolean() ? readOutcome(input) : null));
+                        readString(input),
+                        input.readLong(),
+                        input.readBoolean(),
+                        input.readBoolean() ? readOutcome(input) : null));
     }
 
     private static TransactionalWrite readWrite(ByteBuf input) throws CorruptDataException {

@@ -6,6 +6,7 @@ import io.tierlog.common.io.EventLoop;
 import io.tierlog.common.io.Futures;
 import io.tierlog.common.io.Timer;
 import io.tierlog.metadata.MetadataImage;
+import io.tierlog.metadata.RemoteLog;
 import io.tierlog.metadata.Topic;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -39,8 +40,19 @@ public final class TransactionParticipant {
         /** Returns whether the first write of an open transaction is committed, or will be before any response. */
         boolean isFirstWriteCommitted(long producerId);
 
-        /** Returns whether acknowledged writes after the first one of an open transaction may be lost. */
-        boolean precedesLostTail(long producerId);
+        /** Returns the loss that follows the first write of an open transaction. */
+        Loss findLossAfterFirstWrite(long producerId);
+
+        RemoteLog getRemoteLog();
+
+        /** Completes when the leader epoch is proven to have been current after this call. */
+        CompletableFuture<Void> confirmLeadership();
+
+        /** Completes when the bucket has every write and marker so far. */
+        CompletableFuture<Void> awaitUpload();
+
+        /** Returns whether the acknowledgement of the marker for {@code outcome} waits for the bucket. */
+        boolean requiresUpload(Outcome outcome);
 
         /** Appends a marker within the call or throws {@link RequestException}. The future completes on its acknowledgement. */
         CompletableFuture<?> appendMarker(Outcome outcome);
@@ -61,6 +73,7 @@ public final class TransactionParticipant {
         ProducerIdentity producer = ProducerIdentity.NONE;
         String transactionalId = "";
         long number = TransactionRequest.UNKNOWN_NUMBER;
+        boolean remoteAck;
         List<Waiter> waiters = new ArrayList<>();
         boolean requestPending;
         boolean dueForCheck;
@@ -118,6 +131,30 @@ public final class TransactionParticipant {
         return false;
     }
 
+    /** Returns whether a write that {@link #admitWrite} has just admitted must wait for the bucket, whatever the topic's setting. */
+    public boolean hasRemoteAck(long producerId) {
+        Session session = sessions.get(producerId);
+        return session != null && session.remoteAck;
+    }
+
+    /** Handles {@link TransactionRequest.Persist}. */
+    public CompletableFuture<TransactionRequest.Response> persistTransaction(TransactionRequest.Persist request) {
+        ProducerIdentity producer = request.producer();
+        boolean isOpen = producer.equals(log.findOpenTransaction(producer.producerId()));
+        boolean isIntact = !Loss.findLossAbove(log.getRemoteLog(), request.lostEndOffset())
+                        .includesAcknowledgedRecords(request.survivesLostTail())
+                && (isOpen
+                        ? !log.findLossAfterFirstWrite(producer.producerId())
+                                .includesAcknowledgedRecords(request.survivesLostTail())
+                        : !request.requiresOpenTransaction());
+        CompletableFuture<Void> confirmation = log.confirmLeadership();
+        return isIntact
+                ? confirmation.thenCombine(log.awaitUpload(), (_, _) -> TransactionRequest.Response.DONE)
+                : confirmation.thenCompose(_ -> CompletableFuture.failedFuture(new RequestException(
+                        Errors.PRODUCER_FENCED,
+                        "partition=%s may lack writes or markers of %s".formatted(partitionId, producer))));
+    }
+
     /** Handles {@link TransactionRequest.Complete}. */
     public CompletableFuture<TransactionRequest.Response> completeTransaction(Outcome outcome) {
         CompletableFuture<TransactionRequest.Response> result = new CompletableFuture<>();
@@ -167,13 +204,17 @@ public final class TransactionParticipant {
             if (open == null
                     || (numberKnown
                             ? session.number == outcome.number()
-                            : sameEpoch && outcome.endsEpoch() && !log.precedesLostTail(producerId))) {
+                            : sameEpoch
+                                    && outcome.endsEpoch()
+                                    && log.findLossAfterFirstWrite(producerId) == Loss.NONE)) {
                 Futures.forwardOutcome(
                         appendMarker(outcome, session).thenApply(_ -> TransactionRequest.Response.DONE), result);
             } else if ((open.epoch() > outcome.producer().epoch() || (numberKnown && session.number > outcome.number()))
                     && log.isFirstWriteCommitted(producerId)) {
                 // The open transaction is a later one, so the marker precedes it.
-                result.complete(TransactionRequest.Response.DONE);
+                CompletableFuture<Void> upload =
+                        log.requiresUpload(outcome) ? log.awaitUpload() : CompletableFuture.completedFuture(null);
+                Futures.forwardOutcome(upload.thenApply(_ -> TransactionRequest.Response.DONE), result);
             } else if (mayResolve) {
                 awaitResponse(
                         open,
@@ -253,6 +294,7 @@ public final class TransactionParticipant {
         session.producer = producer;
         session.transactionalId = response.transactionalId();
         session.number = response.number();
+        session.remoteAck = response.remoteAck();
         for (Waiter waiter : takeWaiters(session)) {
             if (waiter.writer() == null || waiter.writer().equals(producer)) {
                 waiter.retry().run();
@@ -309,7 +351,8 @@ public final class TransactionParticipant {
                 partitionId,
                 open,
                 session.number,
-                log.precedesLostTail(open.producerId()) ? TransactionRequest.Cause.LOST_TAIL : cause);
+                cause,
+                log.findLossAfterFirstWrite(open.producerId()));
     }
 
     private PartitionId findCoordinator(ProducerIdentity producer) {

@@ -16,17 +16,26 @@ public sealed interface TransactionRequest {
         CompletableFuture<Response> sendRequest(TransactionRequest request);
     }
 
-    /** The transaction that a request refers to; {@code outcome} is null while it is open. */
+    /**
+     * The transaction that a request refers to; {@code outcome} is null while it is open.
+     *
+     * @param remoteAck whether its writes to the participant must wait for the bucket, whatever the topic's setting becomes
+     */
     record Response(
-            String transactionalId, long number, @Nullable Outcome outcome) {
-        public static final Response DONE = new Response("", UNKNOWN_NUMBER, null);
+            String transactionalId,
+            long number,
+            boolean remoteAck,
+            @Nullable Outcome outcome) {
+        public static final Response DONE = new Response("", UNKNOWN_NUMBER, false, null);
+
+        public static Response fromOutcome(String transactionalId, Outcome outcome) {
+            return new Response(transactionalId, outcome.number(), false, outcome);
+        }
     }
 
     /** Why a participant queries an open transaction. */
     enum Cause {
         ROUTINE,
-        /** A lost tail follows the transaction's first write, so further writes and markers may be missing. */
-        LOST_TAIL,
         /** An operator aborts the transaction unless it is decided. */
         OPERATOR_ABORT
     }
@@ -35,13 +44,27 @@ public sealed interface TransactionRequest {
     record Enlist(PartitionId target, PartitionId participant, ProducerIdentity producer, TransactionalWrite write)
             implements TransactionRequest {}
 
-    /** Asks the coordinator for the state of a transaction that is open in {@code participant}. */
-    record Resolve(PartitionId target, PartitionId participant, ProducerIdentity producer, long number, Cause cause)
+    /** Asks the coordinator for the state of a transaction that is open in {@code participant}; {@code loss} follows its first write. */
+    record Resolve(
+            PartitionId target, PartitionId participant, ProducerIdentity producer, long number, Cause cause, Loss loss)
             implements TransactionRequest {}
 
     /** Makes a participant apply {@code outcome}. The response proves that its marker is committed. */
     record Complete(PartitionId target, Outcome outcome) implements TransactionRequest {}
 
-    /** Waits until the bucket has all offsets that are staged in a partition of the offsets topic. */
-    record Persist(PartitionId target) implements TransactionRequest {}
+    /**
+     * Precedes a commit. The response proves that the bucket has all writes of the transaction to {@code target}, and all earlier
+     * markers. {@code PRODUCER_FENCED} means that the transaction must be aborted.
+     *
+     * @param lostEndOffset the end of the last lost tail of {@code target} when the transaction added it
+     * @param survivesLostTail whether only {@link Loss#UPLOADED_RECORDS} prevents the commit
+     * @param requiresOpenTransaction whether the coordinator may have lost an abort that {@code target} has applied
+     */
+    record Persist(
+            PartitionId target,
+            ProducerIdentity producer,
+            long lostEndOffset,
+            boolean survivesLostTail,
+            boolean requiresOpenTransaction)
+            implements TransactionRequest {}
 }

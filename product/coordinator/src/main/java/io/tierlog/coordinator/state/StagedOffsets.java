@@ -5,10 +5,12 @@ import io.tierlog.coordinator.log.GroupRecord;
 import io.tierlog.coordinator.log.GroupRecord.CommittedOffset;
 import io.tierlog.coordinator.log.StateLog;
 import io.tierlog.coordinator.membership.StateBudget;
+import io.tierlog.coordinator.participant.Loss;
 import io.tierlog.coordinator.participant.Outcome;
 import io.tierlog.coordinator.participant.ProducerIdentity;
 import io.tierlog.coordinator.participant.TransactionParticipant;
 import io.tierlog.metadata.MetadataImage;
+import io.tierlog.metadata.RemoteLog;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -87,17 +89,7 @@ public final class StagedOffsets implements TransactionParticipant.Log {
     public List<IntSupplier> listStateWriters() {
         return transactions.keySet().stream()
                 .<IntSupplier>map(producerId -> () -> {
-                    // The checkpoint removes the gap from the lost ranges, so the record must carry the loss.
-                    listRecords(producerId)
-                            .forEach(staged -> log.writeRecord(
-                                    precedesLostTail(producerId)
-                                            ? new GroupRecord.OffsetsStaged(
-                                                    staged.groupId(),
-                                                    staged.producer(),
-                                                    -1,
-                                                    staged.offsets(),
-                                                    staged.sequenceNumbers())
-                                            : staged));
+                    listRecords(producerId).forEach(log::writeRecord);
                     return listRecords(producerId).stream()
                             .mapToInt(staged -> staged.offsets().size())
                             .sum();
@@ -126,8 +118,33 @@ public final class StagedOffsets implements TransactionParticipant.Log {
     }
 
     @Override
-    public boolean precedesLostTail(long producerId) {
-        return listRecords(producerId).stream().anyMatch(staged -> staged.lostEndOffset() < log.findLostEndOffset());
+    public Loss findLossAfterFirstWrite(long producerId) {
+        return Loss.findLossAbove(
+                getRemoteLog(),
+                listRecords(producerId).stream()
+                        .mapToLong(GroupRecord.OffsetsStaged::lostEndOffset)
+                        .min()
+                        .orElseThrow());
+    }
+
+    @Override
+    public RemoteLog getRemoteLog() {
+        return log.getRemoteLog();
+    }
+
+    @Override
+    public CompletableFuture<Void> confirmLeadership() {
+        return log.confirmLeadership();
+    }
+
+    @Override
+    public CompletableFuture<Void> awaitUpload() {
+        return log.awaitCommit(true);
+    }
+
+    @Override
+    public boolean requiresUpload(Outcome outcome) {
+        return outcome.remoteAck() && imageSupplier.get().hasRemoteAckTopic();
     }
 
     @Override
@@ -137,7 +154,7 @@ public final class StagedOffsets implements TransactionParticipant.Log {
             listRecords(producerId).forEach(this::commitOffsets);
         }
         writeRecord(new GroupRecord.StagedOffsetsRemoved(producerId));
-        return outcome.remoteAck() ? log.awaitCommit(true) : CompletableFuture.completedFuture(null);
+        return requiresUpload(outcome) ? awaitUpload() : CompletableFuture.completedFuture(null);
     }
 
     boolean hasStagedOffset(String groupId, PartitionId partitionId) {
@@ -170,7 +187,7 @@ public final class StagedOffsets implements TransactionParticipant.Log {
         writeRecord(new GroupRecord.OffsetsStaged(
                 groupId,
                 producer,
-                log.findLostEndOffset(),
+                earlier == null ? getRemoteLog().findLostEndOffset() : earlier.lostEndOffset(),
                 List.copyOf(merged.values()),
                 merged.keySet().stream()
                         .map(partitionId -> changedPartitions.contains(partitionId)

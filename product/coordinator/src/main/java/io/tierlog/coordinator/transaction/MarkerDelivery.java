@@ -7,6 +7,7 @@ import io.tierlog.common.io.Timer;
 import io.tierlog.coordinator.log.StateLog;
 import io.tierlog.coordinator.participant.Outcome;
 import io.tierlog.coordinator.participant.TransactionRequest;
+import io.tierlog.metadata.MetadataImage;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -14,6 +15,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -45,12 +47,39 @@ final class MarkerDelivery {
     /** Starts the delivery of {@code decision}, which has been written, as soon as it is durable. */
     void deliverDecision(TransactionalId id, TransactionalId.Decision decision) {
         repeatUntilSuccess(
-                () -> log.awaitCommit(decision.outcome().remoteAck()),
+                () -> awaitDurability(decision),
                 createBackoff(),
                 () -> sendBatch(
                         id,
                         decision,
                         List.copyOf(decision.pendingParticipants()).iterator()));
+    }
+
+    /**
+     * Completes when participants may apply {@code decision}. An abort proceeds if its upload fails, since it must not outlast the
+     * timeout; {@link TransactionRequest.Persist#requiresOpenTransaction} covers its loss.
+     */
+    CompletableFuture<Void> awaitDurability(TransactionalId.Decision decision) {
+        CompletableFuture<Void> commit = log.awaitCommit(requiresUpload(decision));
+        return decision.outcome().committed() ? commit : commit.exceptionally(_ -> null);
+    }
+
+    /** Switching {@code remote.ack.enable} off releases the decisions that wait for the store. */
+    private boolean requiresUpload(TransactionalId.Decision decision) {
+        return decision.outcome().remoteAck() && hasRemoteAck(decision.pendingParticipants());
+    }
+
+    /** Returns whether a topic of {@code participants} has {@code remote.ack.enable}; if they hold only offsets, whether any topic has. */
+    boolean hasRemoteAck(Set<PartitionId> participants) {
+        UUID offsetsTopicId = log.getPartitionId().topicId();
+        MetadataImage image = host.getImage();
+        if (participants.stream().allMatch(participant -> participant.topicId().equals(offsetsTopicId))) {
+            return !participants.isEmpty() && image.hasRemoteAckTopic();
+        }
+        return participants.stream()
+                .filter(participant -> !participant.topicId().equals(offsetsTopicId))
+                .map(participant -> image.getTopic(participant.topicId()))
+                .anyMatch(topic -> topic != null && topic.config().remoteAckEnabled());
     }
 
     /** Sends the next markers. Further ones follow when these are confirmed, or after {@link #MAX_BATCH_WAIT}. */

@@ -8,6 +8,7 @@ import io.tierlog.coordinator.log.GroupRecord;
 import io.tierlog.coordinator.log.StateLog;
 import io.tierlog.coordinator.membership.Deadline;
 import io.tierlog.coordinator.membership.Deadlines;
+import io.tierlog.coordinator.participant.Loss;
 import io.tierlog.coordinator.participant.Outcome;
 import io.tierlog.coordinator.participant.ProducerIdentity;
 import io.tierlog.coordinator.participant.TransactionRequest;
@@ -18,6 +19,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
@@ -82,19 +84,17 @@ public final class TransactionCoordinator {
     /** Continues the deliveries and the timeouts after a load. */
     public void resumeTransactions() {
         for (TransactionalId id : table.listIds()) {
-            if (mayHaveLostRecords(id)) {
-                // The next checkpoint stores this value, and removes the gap from the lost ranges.
-                id.lostEndOffset = -1;
-            }
             id.decisions.stream()
                     .filter(TransactionalId.Decision::isPending)
                     .forEach(decision -> markers.deliverDecision(id, decision));
-            if (id.isOpen() && mayHaveLostRecords(id) && !id.remoteAck) {
-                metrics.unknownOutcomes().increment();
-                LOG.warn(
-                        "Aborting the transaction of transactionalId={}, whose decision may be in the lost tail of partition={}",
-                        id.name,
-                        log.getPartitionId());
+            if (id.isOpen() && mayHaveLostRecords(id) && !survivesOwnLoss(id)) {
+                if (mayHaveLostCommit(id)) {
+                    metrics.unknownOutcomes().increment();
+                    LOG.warn(
+                            "Aborting the transaction of transactionalId={}, whose decision may be in the lost tail of partition={}",
+                            id.name,
+                            log.getPartitionId());
+                }
                 decideTransaction(id, false, id.producer);
             } else if (id.isOpen()) {
                 id.connection.setConnection(loadNanos);
@@ -171,7 +171,7 @@ public final class TransactionCoordinator {
             id.changeTimeMs = host.getImage().clusterTimeMs();
             setDeadline(id, id.timeoutMs);
         }
-        table.addParticipants(id, added, partitionIds.stream().anyMatch(this::hasRemoteAck));
+        table.addParticipants(id, added, added.stream().anyMatch(GroupRecord.Participant::remoteAck));
         return awaitUpload(id, id.number);
     }
 
@@ -186,7 +186,7 @@ public final class TransactionCoordinator {
                             .formatted(request.participant(), name));
         }
         return addParticipants(name, request.producer(), List.of(request.participant()))
-                .thenApply(number -> new TransactionRequest.Response(name, number, null));
+                .thenApply(number -> describeTransaction(id, number, request.participant()));
     }
 
     /** Decides the open transaction, and returns the identity for the next one, which has a new epoch if {@code endsEpoch}. */
@@ -194,10 +194,17 @@ public final class TransactionCoordinator {
             String name, ProducerIdentity producer, boolean commit, boolean endsEpoch) {
         TransactionalId known = table.findId(name);
         if (known != null && isRepeatedEnd(known, producer, commit, endsEpoch)) {
+            if (producer.equals(known.producer)
+                    && mayHaveLostSuccessor(known, known.decisions.getLast().outcome())) {
+                throw createFencedException(known, producer);
+            }
             return confirmState(known, known.producer);
         }
         TransactionalId id = requireProducer(name, producer);
-        if (!id.isOpen() && commit && endsEpoch && !mayHaveLostRecords(id)) {
+        if (!id.isOpen() && mayHaveLostRecords(id)) {
+            throw createFencedException(id, producer);
+        }
+        if (!id.isOpen() && commit && endsEpoch) {
             deferEarlyCommit(id);
         }
         // With KIP-890 a client cannot know whether a failed write has begun its transaction.
@@ -205,50 +212,90 @@ public final class TransactionCoordinator {
             throw new RequestException(
                     Errors.INVALID_TXN_STATE, "transactionalId=%s has no open transaction".formatted(name));
         }
-        if (!commit || !id.remoteAck) {
+        if (!commit || !(id.remoteAck || markers.hasRemoteAck(id.participants.keySet()))) {
             return endOpenTransaction(id, commit, endsEpoch);
         }
         long number = id.number;
-        return persistStagedOffsets(id)
-                .thenCompose(_ -> id.producer.equals(producer) && id.number == number
-                        ? endOpenTransaction(id, true, endsEpoch)
-                        : CompletableFuture.failedFuture(createBusyException(id)));
+        int participantCount = id.participants.size();
+        return persistTransaction(id).thenCompose(isIntact -> {
+            if (!id.producer.equals(producer) || id.number != number || id.participants.size() != participantCount) {
+                throw createBusyException(id);
+            }
+            if (!isIntact) {
+                throw refuseCommit(id);
+            }
+            id.remoteAck = true;
+            return endOpenTransaction(id, true, endsEpoch);
+        });
     }
 
     /** Handles {@link TransactionRequest.Resolve}. A transaction of which this coordinator knows nothing is aborted. */
     public CompletableFuture<TransactionRequest.Response> resolveTransaction(TransactionRequest.Resolve request) {
         TransactionalId id = table.findOwner(request.producer().producerId());
-        if (id != null
-                && id.producer.equals(request.producer())
-                && id.participants.containsKey(request.participant())
-                && (request.number() == TransactionRequest.UNKNOWN_NUMBER || request.number() == id.number)) {
-            long number = id.number;
-            Outcome outcome = request.cause() == TransactionRequest.Cause.ROUTINE
-                    ? null
-                    : abortAndFence(id, "cause=" + request.cause());
-            if (outcome != null) {
-                // Unlike after a timeout, the producer cannot obtain the next epoch by its own abort.
-                id.predecessor = ProducerIdentity.NONE;
-                table.writeId(id);
-            }
-            return confirmState(id, new TransactionRequest.Response(id.name, number, outcome));
-        }
         if (id != null) {
+            GroupRecord.Participant participant = id.participants.get(request.participant());
+            if (participant != null
+                    && id.producer.equals(request.producer())
+                    && (request.number() == TransactionRequest.UNKNOWN_NUMBER || request.number() == id.number)) {
+                return resolveOpenTransaction(request, id, participant);
+            }
             for (TransactionalId.Decision decision : id.decisions) {
                 if (isDecisionOf(request, id, decision)) {
-                    return confirmState(
-                            id,
-                            new TransactionRequest.Response(
-                                    id.name, decision.outcome().number(), decision.outcome()));
+                    return confirmDecision(id, decision);
                 }
             }
         }
         // Otherwise the participant has had its marker since it sent the request, and ignores the response.
-        if (request.cause() == TransactionRequest.Cause.LOST_TAIL || id == null || mayHaveLostRecords(id)) {
+        if (request.loss() != Loss.NONE || id == null || mayHaveLostRecords(id)) {
             metrics.unknownOutcomes().increment();
         }
         Outcome abort = new Outcome(request.producer(), TransactionRequest.UNKNOWN_NUMBER, false, false, false);
-        return log.confirmLeadership().thenApply(_ -> new TransactionRequest.Response("", abort.number(), abort));
+        return log.confirmLeadership().thenApply(_ -> TransactionRequest.Response.fromOutcome("", abort));
+    }
+
+    private CompletableFuture<TransactionRequest.Response> resolveOpenTransaction(
+            TransactionRequest.Resolve request, TransactionalId id, GroupRecord.Participant participant) {
+        if (request.cause() == TransactionRequest.Cause.ROUTINE
+                && !request.loss().includesAcknowledgedRecords(id.survivesLostTail(participant))) {
+            return confirmState(id, describeTransaction(id, id.number, request.participant()));
+        }
+        if (request.loss() != Loss.NONE) {
+            reportLostMarker(id, participant, request.loss());
+        }
+        TransactionalId.Decision decision =
+                abortAndFence(id, "cause=%s, loss=%s".formatted(request.cause(), request.loss()));
+        // Unlike after a timeout, the producer cannot obtain the next epoch by its own abort.
+        id.predecessor = ProducerIdentity.NONE;
+        table.writeId(id);
+        return confirmDecision(id, decision);
+    }
+
+    /** Counts the abort of the open transaction if the records in {@code participant} may be those of a committed predecessor. */
+    private void reportLostMarker(TransactionalId id, GroupRecord.Participant participant, Loss loss) {
+        if (id.number > 0
+                && loss.includesAcknowledgedRecords(
+                        id.decisions.getLast().outcome().remoteAck()
+                                && (participant.remoteAck() || isOffsetsPartition(participant.partitionId())))) {
+            metrics.unknownOutcomes().increment();
+            LOG.warn(
+                    "The open records of transactionalId={} in partition={} are aborted, and may belong to an earlier transaction whose marker is lost",
+                    id.name,
+                    participant.partitionId());
+        }
+    }
+
+    private static TransactionRequest.Response describeTransaction(
+            TransactionalId id, long number, PartitionId partitionId) {
+        GroupRecord.Participant participant = id.participants.get(partitionId);
+        return new TransactionRequest.Response(id.name, number, participant != null && participant.remoteAck(), null);
+    }
+
+    private CompletableFuture<TransactionRequest.Response> confirmDecision(
+            TransactionalId id, TransactionalId.Decision decision) {
+        return log.confirmLeadership()
+                .thenCombine(
+                        markers.awaitDurability(decision),
+                        (_, _) -> TransactionRequest.Response.fromOutcome(id.name, decision.outcome()));
     }
 
     /** Returns whether {@code decision} is certain to be about the transaction that is open in the sender of {@code request}. */
@@ -262,10 +309,13 @@ public final class TransactionCoordinator {
             return request.number() == outcome.number();
         }
         boolean pending = decision.pendingParticipants().contains(request.participant());
-        boolean participantIntact = request.cause() != TransactionRequest.Cause.LOST_TAIL
-                || (outcome.remoteAck() && isOffsetsPartition(request.participant()));
-        boolean excludesEarlier = outcome.number() == 0 || (pending && participantIntact);
-        boolean excludesLater = outcome.endsEpoch() || (pending && (outcome.remoteAck() || !mayHaveLostRecords(id)));
+        // Only a commit has proven that. An abort has the same effect either way, and the result decides whether it is
+        // counted.
+        boolean earlierMarkersUploaded =
+                outcome.remoteAck() && (outcome.committed() || markers.hasRemoteAck(Set.of(request.participant())));
+        boolean excludesEarlier = outcome.number() == 0
+                || (pending && !request.loss().includesAcknowledgedRecords(earlierMarkersUploaded));
+        boolean excludesLater = outcome.endsEpoch() || (pending && !mayHaveLostSuccessor(id, outcome));
         return excludesEarlier && excludesLater;
     }
 
@@ -297,7 +347,7 @@ public final class TransactionCoordinator {
         id.timeoutMs = timeoutMs;
         id.startWallClockMs = -1;
         id.changeTimeMs = host.getImage().clusterTimeMs();
-        id.lostEndOffset = log.findLostEndOffset();
+        id.lostEndOffset = log.getRemoteLog().findLostEndOffset();
         table.writeId(id);
         return id;
     }
@@ -315,15 +365,22 @@ public final class TransactionCoordinator {
 
     private CompletableFuture<ProducerIdentity> endOpenTransaction(
             TransactionalId id, boolean commit, boolean endsEpoch) {
-        ProducerIdentity producer = id.producer;
         if (commit
-                && id.participants.entrySet().stream()
-                        .anyMatch(entry -> hasLostWrites(entry.getKey(), entry.getValue()))) {
-            abortAndFence(id, "a participant has lost its tail");
-            throw createFencedException(id, producer);
+                && id.participants.values().stream()
+                        .anyMatch(participant ->
+                                findLoss(participant).includesAcknowledgedRecords(id.survivesLostTail(participant)))) {
+            throw refuseCommit(id);
         }
-        decideTransaction(id, commit, endsEpoch ? createNextEpoch(id) : producer);
+        decideTransaction(id, commit, endsEpoch ? createNextEpoch(id) : id.producer);
         return awaitUpload(id, id.producer);
+    }
+
+    /** Aborts the open transaction, and returns the error for its producer. */
+    private RequestException refuseCommit(TransactionalId id) {
+        RequestException refusal = createFencedException(id, id.producer);
+        id.participants.values().forEach(participant -> reportLostMarker(id, participant, findLoss(participant)));
+        abortAndFence(id, "a participant may have lost its writes");
+        return refusal;
     }
 
     private static boolean isRepeatedEnd(
@@ -336,19 +393,20 @@ public final class TransactionCoordinator {
                         || (producer.equals(id.producer) && !id.isOpen() && (commit || !endsEpoch)));
     }
 
-    private Outcome abortAndFence(TransactionalId id, String reason) {
-        Outcome outcome = decideTransaction(id, false, createNextEpoch(id));
-        LOG.info("Aborted the transaction of {}: {}", outcome.producer(), reason);
-        return outcome;
+    private TransactionalId.Decision abortAndFence(TransactionalId id, String reason) {
+        TransactionalId.Decision decision = decideTransaction(id, false, createNextEpoch(id));
+        LOG.info("Aborted the transaction of {}: {}", decision.outcome().producer(), reason);
+        return decision;
     }
 
-    private Outcome decideTransaction(TransactionalId id, boolean commit, ProducerIdentity nextProducer) {
+    private TransactionalId.Decision decideTransaction(
+            TransactionalId id, boolean commit, ProducerIdentity nextProducer) {
         TransactionalId.Decision decision = id.decideTransaction(commit, nextProducer);
         id.changeTimeMs = host.getImage().clusterTimeMs();
         table.writeId(id);
         (commit ? metrics.commits() : metrics.aborts()).increment();
         markers.deliverDecision(id, decision);
-        return decision.outcome();
+        return decision;
     }
 
     private ProducerIdentity createNextEpoch(TransactionalId id) {
@@ -388,17 +446,36 @@ public final class TransactionCoordinator {
                                 : CompletableFuture.failedFuture(createBusyException(id)));
     }
 
-    private CompletableFuture<Void> persistStagedOffsets(TransactionalId id) {
-        CompletableFuture<Void> result = new CompletableFuture<>();
+    /** Sends {@link TransactionRequest.Persist} to every participant, and returns whether all have their writes. */
+    private CompletableFuture<Boolean> persistTransaction(TransactionalId id) {
+        List<CompletableFuture<TransactionRequest.Response>> responses = id.participants.values().stream()
+                .filter(participant -> host.getImage().getPartition(participant.partitionId()) != null)
+                .map(participant -> host.sendRequest(new TransactionRequest.Persist(
+                        participant.partitionId(),
+                        id.producer,
+                        participant.lostEndOffset(),
+                        id.survivesLostTail(participant),
+                        mayHaveLostRecords(id))))
+                .toList();
+        CompletableFuture<Boolean> result = new CompletableFuture<>();
         host.getEventLoop()
                 .handleCompletion(
-                        CompletableFuture.allOf(id.participants.keySet().stream()
-                                .filter(this::isOffsetsPartition)
-                                .map(participant -> host.sendRequest(new TransactionRequest.Persist(participant)))
-                                .toArray(CompletableFuture<?>[]::new)),
-                        _ -> log.runTask(() -> result.complete(null)),
-                        _ -> result.completeExceptionally(createBusyException(id)));
+                        CompletableFuture.allOf(responses.toArray(CompletableFuture<?>[]::new)),
+                        _ -> log.runTask(() -> result.complete(true)),
+                        _ -> log.runTask(() -> {
+                            if (responses.stream().anyMatch(TransactionCoordinator::isFenced)) {
+                                result.complete(false);
+                            } else {
+                                result.completeExceptionally(createBusyException(id));
+                            }
+                        }));
         return result;
+    }
+
+    private static boolean isFenced(CompletableFuture<?> response) {
+        return response.isCompletedExceptionally()
+                && response.exceptionNow() instanceof RequestException refusal
+                && refusal.getError() == Errors.PRODUCER_FENCED;
     }
 
     /** Returns a result that was only read, so that no append proves that this coordinator is current. */
@@ -431,27 +508,47 @@ public final class TransactionCoordinator {
             throw new RequestException(
                     Errors.UNKNOWN_TOPIC_OR_PARTITION, "partition=%s does not exist".formatted(partitionId));
         }
-        return new GroupRecord.Participant(partitionId, partition.remoteLog().findLostEndOffset());
+        return new GroupRecord.Participant(
+                partitionId, partition.remoteLog().findLostEndOffset(), hasRemoteAck(partitionId));
     }
 
     private boolean isIdle(TransactionalId id) {
         return !id.isOpen() && !id.hasPendingDecision() && !deadlinesById.containsKey(id);
     }
 
-    private boolean mayHaveLostRecords(TransactionalId id) {
-        return id.lostEndOffset < log.findLostEndOffset();
+    /** Returns what this coordinator's partition has lost since the producer got its id. */
+    private Loss findOwnLoss(TransactionalId id) {
+        return Loss.findLossAbove(log.getRemoteLog(), id.lostEndOffset);
     }
 
-    private boolean hasLostWrites(PartitionId partitionId, long knownLostEndOffset) {
-        Partition partition = host.getImage().getPartition(partitionId);
-        return partition != null
-                && partition.remoteLog().findLostEndOffset() > knownLostEndOffset
-                && !hasRemoteAck(partitionId);
+    private boolean mayHaveLostRecords(TransactionalId id) {
+        return findOwnLoss(id) != Loss.NONE;
+    }
+
+    /** Returns whether the transaction after {@code outcome} may have begun without a surviving record; see {@link TransactionalId#needsUpload}. */
+    private boolean mayHaveLostSuccessor(TransactionalId id, Outcome outcome) {
+        return findOwnLoss(id).includesAcknowledgedRecords(outcome.remoteAck());
+    }
+
+    /** Returns whether a participant may have applied a lost commit of the open transaction. */
+    private boolean mayHaveLostCommit(TransactionalId id) {
+        return findOwnLoss(id)
+                .includesAcknowledgedRecords(id.remoteAck && markers.hasRemoteAck(id.participants.keySet()));
+    }
+
+    /** Staged offsets are excluded, because their participant would accept further ones after a lost abort. */
+    private boolean survivesOwnLoss(TransactionalId id) {
+        return !mayHaveLostCommit(id) && id.participants.keySet().stream().noneMatch(this::isOffsetsPartition);
+    }
+
+    private Loss findLoss(GroupRecord.Participant participant) {
+        Partition partition = host.getImage().getPartition(participant.partitionId());
+        return partition == null ? Loss.NONE : Loss.findLossAbove(partition.remoteLog(), participant.lostEndOffset());
     }
 
     private boolean hasRemoteAck(PartitionId partitionId) {
         Topic topic = host.getImage().getTopic(partitionId.topicId());
-        return topic != null && topic.config().remoteAckEnabled();
+        return topic != null && topic.config().remoteAckEnabled() && !isOffsetsPartition(partitionId);
     }
 
     private boolean isOffsetsPartition(PartitionId partitionId) {

@@ -48,11 +48,11 @@ final class TransactionalId {
     /** Whether the open transaction includes a topic with {@code remote.ack.enable}. */
     boolean remoteAck;
 
-    /** The {@link RemoteLog#findLostEndOffset} of the coordinator's partition when the producer got its id; -1 after a loss. */
+    /** The {@link RemoteLog#findLostEndOffset} of the coordinator's partition when the producer got its id; before version 3, -1 after a loss. */
     long lostEndOffset;
 
-    /** Those of the open transaction, with their {@link RemoteLog#findLostEndOffset} when they were added. */
-    final Map<PartitionId, Long> participants = new LinkedHashMap<>();
+    /** Those of the open transaction. */
+    final Map<PartitionId, GroupRecord.Participant> participants = new LinkedHashMap<>();
 
     /** The pending decisions and the last one, oldest first. */
     final List<Decision> decisions = new ArrayList<>(2);
@@ -88,9 +88,7 @@ final class TransactionalId {
                 changeTimeMs,
                 lostEndOffset,
                 remoteAck,
-                participants.entrySet().stream()
-                        .map(entry -> new GroupRecord.Participant(entry.getKey(), entry.getValue()))
-                        .toList(),
+                List.copyOf(participants.values()),
                 decisions.stream()
                         .map(decision -> new GroupRecord.TransactionDecision(
                                 decision.outcome(), List.copyOf(decision.pendingParticipants())))
@@ -105,12 +103,21 @@ final class TransactionalId {
         return decisions.stream().anyMatch(Decision::isPending);
     }
 
-    /** Returns whether a response must wait until the bucket has this state. */
+    /**
+     * Returns whether a response must wait until the bucket has this state. That includes the transaction which follows a remotely
+     * acknowledged one in the same epoch: if its start were lost, the two could not be distinguished.
+     */
     boolean needsUpload() {
         return remoteAck
                 || decisions.stream()
-                        .anyMatch(decision ->
-                                decision.isPending() && decision.outcome().remoteAck());
+                        .anyMatch(decision -> decision.outcome().remoteAck()
+                                && (decision.isPending()
+                                        || decision.outcome().producer().equals(producer)));
+    }
+
+    /** Returns whether a lost tail of {@code participant} has no acknowledged write of the open transaction, and no earlier marker of its epoch. */
+    boolean survivesLostTail(GroupRecord.Participant participant) {
+        return participant.remoteAck() && number == 0;
     }
 
     /** A transaction may overlap the markers of one earlier transaction, if participants can distinguish the two by their epochs. */
@@ -121,7 +128,7 @@ final class TransactionalId {
     }
 
     void addParticipants(List<GroupRecord.Participant> added, boolean hasRemoteAck) {
-        added.forEach(participant -> participants.put(participant.partitionId(), participant.lostEndOffset()));
+        added.forEach(participant -> participants.put(participant.partitionId(), participant));
         remoteAck |= hasRemoteAck;
     }
 

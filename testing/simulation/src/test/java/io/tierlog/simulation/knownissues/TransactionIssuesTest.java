@@ -14,12 +14,13 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** Open bugs of transactions. Broker 1 is the coordinator. */
+/** Transactions across lost tails, store faults and changes of {@code remote.ack.enable}. Broker 1 is the coordinator. */
 class TransactionIssuesTest extends KnownIssueFixture {
     private static final Duration LONG_TIMEOUT = Duration.ofMinutes(10);
     private static final Duration SHORT_TIMEOUT = Duration.ofSeconds(10);
-    private static final String ISOLATION_FAILURE = "belongs to the open or aborted";
 
     private PartitionId offsetsPartition;
     private ScriptedTransactions transactions;
@@ -32,7 +33,6 @@ class TransactionIssuesTest extends KnownIssueFixture {
     }
 
     @Test
-    @ExpectedFailure("After the coordinator's tail is lost, a commit is taken for a retry of the previous one")
     void acknowledgesNoCommitOfAnAbortedTransaction() {
         PartitionId orders = createTopic("orders", LAST_BROKERS, LOCAL_ACK);
         producer = transactions.startProducer(false, LONG_TIMEOUT);
@@ -46,13 +46,10 @@ class TransactionIssuesTest extends KnownIssueFixture {
         boolean acknowledged = commitTransaction(second);
         boolean visible = transactions.isVisible(second, orders);
 
-        assertPromise(() -> assertThat(visible)
-                .as("visible, with acknowledged=%s", acknowledged)
-                .isEqualTo(acknowledged));
+        assertThat(visible).as("visible, with acknowledged=%s", acknowledged).isEqualTo(acknowledged);
     }
 
     @Test
-    @ExpectedFailure("After a lost tail, the commit marker of a transaction ends the next one")
     void hidesATransactionThatWasNeverCommitted() {
         PartitionId billing = createTopic("billing", LAST_BROKERS, REMOTE_ACK);
         PartitionId orders = createTopic("orders", LAST_BROKERS, LOCAL_ACK);
@@ -65,13 +62,10 @@ class TransactionIssuesTest extends KnownIssueFixture {
         recoverPartitions();
         producer = transactions.startProducer(false, LONG_TIMEOUT);
 
-        assertPromise(
-                ISOLATION_FAILURE,
-                () -> assertThat(transactions.isVisible(open, orders)).isFalse());
+        assertThat(transactions.isVisible(open, orders)).isFalse();
     }
 
     @Test
-    @ExpectedFailure("A participant confirms a marker that is not in the bucket once the next transaction has begun")
     void keepsARemotelyAcknowledgedTransactionInEveryPartition() {
         PartitionId debit = createTopic("debit", FIRST_BROKERS, REMOTE_ACK);
         PartitionId credit = createTopic("credit", LAST_BROKERS, REMOTE_ACK);
@@ -86,8 +80,7 @@ class TransactionIssuesTest extends KnownIssueFixture {
 
         assertThat(transactions.isVisible(first, debit)).isTrue();
         boolean visible = transactions.isVisible(first, credit);
-        assertPromise(
-                () -> assertThat(visible).as("visible in the second topic").isTrue());
+        assertThat(visible).as("visible in the second topic").isTrue();
     }
 
     @Test
@@ -113,7 +106,6 @@ class TransactionIssuesTest extends KnownIssueFixture {
     }
 
     @Test
-    @ExpectedFailure("A gap counts as harmless if remote.ack.enable is set between the loss and the recovery")
     void hidesAbortedRecordsWhoseMarkerIsLost() {
         PartitionId orders = createTopic("orders", LAST_BROKERS, LOCAL_ACK);
         producer = transactions.startProducer(false, LONG_TIMEOUT);
@@ -131,14 +123,10 @@ class TransactionIssuesTest extends KnownIssueFixture {
         simulation.runUntil(write::isDone);
         commitTransaction(next);
 
-        assertPromise(
-                ISOLATION_FAILURE,
-                () -> assertThat(transactions.isVisible(aborted, orders)).isFalse());
+        assertThat(transactions.isVisible(aborted, orders)).isFalse();
     }
 
     @Test
-    @ExpectedFailure(
-            "The commit of a transaction that was open when remote.ack.enable was set does not wait for the bucket")
     void protectsATransactionThatSpansTheChangeOfTheSetting() {
         PartitionId orders = createTopic("orders", LAST_BROKERS, LOCAL_ACK);
         producer = transactions.startProducer(true, LONG_TIMEOUT);
@@ -151,9 +139,9 @@ class TransactionIssuesTest extends KnownIssueFixture {
         recoverPartitions();
 
         boolean visible = transactions.isVisible(transaction, orders);
-        assertPromise(() -> assertThat(acknowledged && !visible)
+        assertThat(acknowledged && !visible)
                 .as("an acknowledged commit is lost")
-                .isFalse());
+                .isFalse();
     }
 
     @Test
@@ -177,8 +165,6 @@ class TransactionIssuesTest extends KnownIssueFixture {
     }
 
     @Test
-    @ExpectedFailure(
-            "The abort of a transaction with remote.ack.enable waits for a store that only its coordinator lacks")
     void abortsAtTheTimeoutWhileTheCoordinatorLacksTheStore() {
         PartitionId orders = createTopic("orders", LAST_BROKERS, REMOTE_ACK);
         producer = transactions.startProducer(true, SHORT_TIMEOUT);
@@ -188,7 +174,7 @@ class TransactionIssuesTest extends KnownIssueFixture {
         produceValue(orders, "later");
 
         Map<?, Long> firstOpenOffsets = cluster.awaitLeaderCall(orders, service -> service.listProducers(orders, 10));
-        assertPromise(() -> assertThat(firstOpenOffsets).doesNotContainValue(0L));
+        assertThat(firstOpenOffsets).doesNotContainValue(0L);
     }
 
     @Test
@@ -205,8 +191,6 @@ class TransactionIssuesTest extends KnownIssueFixture {
     }
 
     @Test
-    @ExpectedFailure(
-            "After a recovery, every write of a KIP-890 producer fails, but its aborts succeed instead of fencing it")
     void fencesOrServesAProducerAfterARecovery() {
         PartitionId orders = createTopic("orders", LAST_BROKERS, REMOTE_ACK);
         producer = transactions.startProducer(true, LONG_TIMEOUT);
@@ -225,9 +209,110 @@ class TransactionIssuesTest extends KnownIssueFixture {
                                         .isPresent())
                 .count();
 
-        assertPromise(() -> assertThat(failedCount)
-                .as("failed transactions without a fatal error")
-                .isLessThan(20));
+        assertThat(failedCount).as("failed transactions without a fatal error").isLessThan(20);
+    }
+
+    @Test
+    void uploadsTheEarlierWritesOfATransactionThatSpansTheChangeOfTheSetting() {
+        PartitionId orders = createTopic("orders", LAST_BROKERS, LOCAL_ACK);
+        producer = transactions.startProducer(true, LONG_TIMEOUT);
+        disconnectFromStore(getNode(4));
+        Transaction transaction = writeTransaction(orders);
+        changeSettings(orders, REMOTE_ACK);
+        boolean acknowledged = commitTransaction(transaction);
+        eraseBrokers(ALL_BROKERS);
+        recoverPartitions();
+
+        assertThat(acknowledged && !transactions.isVisible(transaction, orders))
+                .as("an acknowledged commit is lost")
+                .isFalse();
+    }
+
+    /** A Flink sink commits such a transaction after its own restart. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void commitsAnOpenTransactionAfterTheLossOfEveryDisk(boolean usesKip890) {
+        PartitionId debit = createTopic("debit", FIRST_BROKERS, REMOTE_ACK);
+        PartitionId credit = createTopic("credit", LAST_BROKERS, REMOTE_ACK);
+        producer = transactions.startProducer(usesKip890, LONG_TIMEOUT);
+        Transaction transaction = writeTransaction(debit, credit);
+        eraseBrokers(ALL_BROKERS);
+        recoverPartitions();
+        runForSeconds(15);
+
+        assertThat(commitTransaction(transaction)).isTrue();
+        if (!usesKip890) {
+            assertThat(commitTransaction(transaction)).as("the repeated commit").isTrue();
+        }
+        assertThat(transactions.isVisible(transaction, debit)).isTrue();
+        assertThat(transactions.isVisible(transaction, credit)).isTrue();
+    }
+
+    @Test
+    void losesNoWriteOfAnOpenTransactionWhileTheSettingIsOff() {
+        PartitionId orders = createTopic("orders", LAST_BROKERS, REMOTE_ACK);
+        producer = transactions.startProducer(true, LONG_TIMEOUT);
+        Transaction transaction = writeTransaction(orders);
+        changeSettings(orders, LOCAL_ACK);
+        store.setOutage(true);
+        CompletableFuture<Void> write = producer.writeRecord(transaction, orders);
+        runForSeconds(3);
+
+        assertThat(write).isNotDone();
+        store.clearFaults();
+        simulation.await(write);
+    }
+
+    @Test
+    void commitsNoTransactionWhoseLostAbortAParticipantHasApplied() {
+        PartitionId debit = createTopic("debit", FIRST_BROKERS, REMOTE_ACK);
+        PartitionId credit = createTopic("credit", LAST_BROKERS, REMOTE_ACK);
+        producer = transactions.startProducer(true, LONG_TIMEOUT);
+        Transaction transaction = writeTransaction(debit, credit);
+        refuseStoreCalls(call -> FIRST_BROKERS.stream()
+                .anyMatch(brokerId -> call.nodeName().equals(getNode(brokerId).getName())));
+        cluster.callLeader(credit, service -> service.abortTransaction(credit, producer.getProducer()));
+        runForSeconds(20);
+        assertThat(listFirstOpenOffsets(credit)).doesNotContainValue(0L);
+        eraseBrokers(ALL_BROKERS);
+        recoverPartitions();
+
+        assertThat(commitTransaction(transaction)).isFalse();
+        assertThat(transactions.isVisible(transaction, debit)).isFalse();
+    }
+
+    @Test
+    void deliversACommitThatWaitsForTheStoreWhenTheSettingIsSwitchedOff() {
+        PartitionId orders = createTopic("orders", LAST_BROKERS, REMOTE_ACK);
+        producer = transactions.startProducer(true, LONG_TIMEOUT);
+        Transaction transaction = writeTransaction(orders);
+        store.setOutage(true);
+        assertThat(commitTransaction(transaction)).isFalse();
+        changeSettings(orders, LOCAL_ACK);
+        runForSeconds(10);
+
+        assertThat(transactions.isVisible(transaction, orders)).isTrue();
+    }
+
+    @Test
+    void countsTheAbortOfACommittedTransactionWhoseMarkerIsLost() {
+        PartitionId orders = createTopic("orders", LAST_BROKERS, LOCAL_ACK);
+        producer = transactions.startProducer(false, LONG_TIMEOUT);
+        Transaction committed = writeTransaction(orders);
+        runForSeconds(3);
+        store.setOutage(true);
+        assertThat(commitTransaction(committed)).isTrue();
+        writeTransaction(orders);
+        eraseBrokers(LAST_BROKERS);
+        recoverPartitions();
+
+        assertThat(transactions.isVisible(committed, orders)).isFalse();
+        assertThat(getNode(1).getEnvironment().metrics().getValue("transaction_outcomes_lost_total"))
+                .isEqualTo(1);
+    }
+
+    private Map<?, Long> listFirstOpenOffsets(PartitionId partitionId) {
+        return cluster.awaitLeaderCall(partitionId, service -> service.listProducers(partitionId, 10));
     }
 
     private Transaction writeTransaction(PartitionId... partitionIds) {
