@@ -127,6 +127,24 @@ public final class PartitionTransactions implements TransactionParticipant.Log {
         return participant.hasRemoteAck(RecordBatches.getProducerId(batch, batch.readerIndex()));
     }
 
+    /**
+     * Throws unless the original of a repeated {@code batch}, at or below {@code originalOffset}, can be in the open transaction. Without
+     * KIP-890, clients give the sequences of a failed batch to the next transaction, which often has the same records.
+     */
+    void requireOriginalInTransaction(ByteBuf batch, long originalOffset) {
+        if (!RecordBatches.isTransactional(batch, batch.readerIndex())) {
+            return;
+        }
+        long producerId = RecordBatches.getProducerId(batch, batch.readerIndex());
+        OpenTransaction open = index.findOpenTransaction(producerId);
+        if (open == null || originalOffset < open.firstOffset()) {
+            throw new RequestException(
+                    Errors.OUT_OF_ORDER_SEQUENCE_NUMBER,
+                    "An earlier transaction of producerId=%d has used the sequences of this batch in %s; create a new producer"
+                            .formatted(producerId, partition));
+        }
+    }
+
     void close() {
         participant.close(partition.createNotLeaderException());
     }

@@ -136,6 +136,7 @@ public final class PartitionWriter implements PartitionTransactions.Writer {
                 throw refusal;
             }
             requireNoSegmentAboveGap();
+            transactions.requireOriginalInTransaction(batch, log.getEndOffset());
             if (!waitsForBucket(operation)) {
                 throw refusal;
             }
@@ -146,6 +147,7 @@ public final class PartitionWriter implements PartitionTransactions.Writer {
         }
         if (original != null) {
             requireSurvivingOriginal(original);
+            transactions.requireOriginalInTransaction(batch, original.baseOffset());
             if (operation.getConfirmedOriginalOffset() != original.baseOffset()
                     && !retryCheck.matchesCachedBytes(batch, original)) {
                 confirmRetry(operation, original);

@@ -75,6 +75,7 @@ public final class TransactionParticipant {
         long number = TransactionRequest.UNKNOWN_NUMBER;
         boolean remoteAck;
         List<Waiter> waiters = new ArrayList<>();
+        long connectionNanos = Long.MIN_VALUE;
         boolean requestPending;
         boolean dueForCheck;
     }
@@ -118,6 +119,13 @@ public final class TransactionParticipant {
                         Errors.INVALID_PRODUCER_ID_MAPPING,
                         "%s belongs to another transactional id".formatted(producer));
             }
+            // Without KIP-890, a delayed batch of an aborted transaction has this epoch, and perhaps the next sequence.
+            if (!write.addsParticipant() && write.connectionNanos() < session.connectionNanos) {
+                throw new RequestException(
+                        Errors.CONCURRENT_TRANSACTIONS,
+                        "%s has sent later batches on a newer connection".formatted(producer));
+            }
+            session.connectionNanos = write.connectionNanos();
             return true;
         }
         ProducerIdentity open = log.findOpenTransaction(producer.producerId());

@@ -43,6 +43,7 @@ public final class ProduceExchange extends Exchange {
     private final BatchAppender appender;
     private final ClientQuotas quotas;
     private final Permissions permissions;
+    private final long connectionNanos;
     private final int frameIndex;
     private final ProduceCodec.Header header;
     private final List<PartitionAppend> appends;
@@ -72,6 +73,7 @@ public final class ProduceExchange extends Exchange {
             Permissions permissions,
             ByteBuf frame) {
         super(connection);
+        this.connectionNanos = connection.getAcceptNanos();
         this.permissions = permissions;
         this.frameIndex = frame.readerIndex();
         this.metadata = metadata;
@@ -248,7 +250,7 @@ public final class ProduceExchange extends Exchange {
         if (transactionalId != null && transaction == null) {
             permissions.requireTransactionalId(transactionalId, AclOperation.WRITE);
             transaction = new TransactionalWrite(
-                    transactionalId, header.version() >= ProduceCodec.FIRST_IMPLICIT_ADD_VERSION);
+                    transactionalId, header.version() >= ProduceCodec.FIRST_IMPLICIT_ADD_VERSION, connectionNanos);
         }
         if (header.version() < ProduceCodec.FIRST_ZSTD_VERSION && append.hasZstdRecords(frame)) {
             throw new RequestException(

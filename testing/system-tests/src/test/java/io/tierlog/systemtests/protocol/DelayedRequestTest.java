@@ -14,8 +14,11 @@ import java.util.Map;
 import java.util.Set;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.message.AddOffsetsToTxnRequestData;
 import org.apache.kafka.common.message.AddOffsetsToTxnResponseData;
+import org.apache.kafka.common.message.AddPartitionsToTxnRequestData;
+import org.apache.kafka.common.message.AddPartitionsToTxnResponseData;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatResponseData;
 import org.apache.kafka.common.message.DeleteGroupsRequestData;
@@ -28,9 +31,13 @@ import org.apache.kafka.common.message.OffsetCommitRequestData;
 import org.apache.kafka.common.message.OffsetCommitResponseData;
 import org.apache.kafka.common.message.OffsetDeleteRequestData;
 import org.apache.kafka.common.message.OffsetDeleteResponseData;
+import org.apache.kafka.common.message.ProduceRequestData;
+import org.apache.kafka.common.message.ProduceResponseData;
 import org.apache.kafka.common.message.TxnOffsetCommitRequestData;
 import org.apache.kafka.common.message.TxnOffsetCommitResponseData;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -117,12 +124,12 @@ class DelayedRequestTest {
                     new InitProducerIdRequestData().setTransactionalId("writer").setTransactionTimeoutMs(600_000);
             InitProducerIdResponseData producer = current.call(init, 4);
             beginTransaction(current, producer, 10);
-            assertThat(endTransaction(current, producer, false)).isEqualTo(Errors.NONE);
+            assertThat(endTransaction(current, "writer", producer, false)).isEqualTo(Errors.NONE);
             beginTransaction(current, producer, 20);
 
             assertThat(List.of(
                             stageOffset(delayedOffset, producer, 10),
-                            endTransaction(delayedEnd, producer, false),
+                            endTransaction(delayedEnd, "writer", producer, false),
                             Errors.forCode(delayedInit
                                     .<InitProducerIdResponseData>call(init, 4)
                                     .errorCode())))
@@ -130,9 +137,101 @@ class DelayedRequestTest {
                             Errors.COORDINATOR_LOAD_IN_PROGRESS,
                             Errors.CONCURRENT_TRANSACTIONS,
                             Errors.CONCURRENT_TRANSACTIONS);
-            assertThat(endTransaction(current, producer, true)).isEqualTo(Errors.NONE);
+            assertThat(endTransaction(current, "writer", producer, true)).isEqualTo(Errors.NONE);
             assertThat(fetchStableOffset("billing")).isEqualTo(20);
         }
+    }
+
+    @Test
+    void takesNoBatchOfAnAbortedTransactionForTheOriginalOfARetry() throws Exception {
+        try (RawConnection connection = openConnection(NodeName.Kind.BROKER)) {
+            InitProducerIdResponseData producer = initProducer(connection, "repeater");
+            addPartition(connection, "repeater", producer);
+            assertThat(produceRecord(connection, "repeater", producer, 0)).isEqualTo(Errors.NONE);
+            assertThat(produceRecord(connection, "repeater", producer, 0)).isEqualTo(Errors.NONE);
+            assertThat(endTransaction(connection, "repeater", producer, false)).isEqualTo(Errors.NONE);
+            addPartition(connection, "repeater", producer);
+
+            assertThat(produceRecord(connection, "repeater", producer, 0))
+                    .isEqualTo(Errors.OUT_OF_ORDER_SEQUENCE_NUMBER);
+            assertThat(produceRecord(connection, "repeater", producer, 1)).isEqualTo(Errors.NONE);
+            assertThat(produceRecord(connection, "repeater", producer, 0))
+                    .isEqualTo(Errors.OUT_OF_ORDER_SEQUENCE_NUMBER);
+        }
+    }
+
+    @Test
+    void keepsADelayedBatchOutOfTheNextTransaction() throws Exception {
+        try (RawConnection abandoned = openConnection(NodeName.Kind.BROKER)) {
+            InitProducerIdResponseData producer = initProducer(abandoned, "sender");
+            try (RawConnection current = openConnection(NodeName.Kind.BROKER)) {
+                addPartition(current, "sender", producer);
+                assertThat(endTransaction(current, "sender", producer, false)).isEqualTo(Errors.NONE);
+                addPartition(current, "sender", producer);
+                assertThat(produceRecord(current, "sender", producer, 0)).isEqualTo(Errors.NONE);
+
+                assertThat(produceRecord(abandoned, "sender", producer, 1)).isEqualTo(Errors.NOT_ENOUGH_REPLICAS);
+            }
+        }
+    }
+
+    private static InitProducerIdResponseData initProducer(RawConnection connection, String transactionalId)
+            throws IOException {
+        return connection.call(
+                new InitProducerIdRequestData()
+                        .setTransactionalId(transactionalId)
+                        .setTransactionTimeoutMs(600_000),
+                4);
+    }
+
+    private static void addPartition(
+            RawConnection connection, String transactionalId, InitProducerIdResponseData producer) throws Exception {
+        var request = new AddPartitionsToTxnRequestData()
+                .setV3AndBelowTransactionalId(transactionalId)
+                .setV3AndBelowProducerId(producer.producerId())
+                .setV3AndBelowProducerEpoch(producer.producerEpoch());
+        request.v3AndBelowTopics()
+                .add(new AddPartitionsToTxnRequestData.AddPartitionsToTxnTopic()
+                        .setName(TOPIC)
+                        .setPartitions(List.of(1)));
+        Conditions.waitUntil(
+                "the partition is added",
+                () -> connection
+                                .<AddPartitionsToTxnResponseData>call(request, 3)
+                                .resultsByTopicV3AndBelow()
+                                .find(TOPIC)
+                                .resultsByPartition()
+                                .find(1)
+                                .partitionErrorCode()
+                        == 0);
+    }
+
+    private static Errors produceRecord(
+            RawConnection connection, String transactionalId, InitProducerIdResponseData producer, int sequence)
+            throws IOException {
+        var request = new ProduceRequestData()
+                .setTransactionalId(transactionalId)
+                .setAcks((short) -1)
+                .setTimeoutMs(30_000);
+        MemoryRecords batch = MemoryRecords.withTransactionalRecords(
+                Compression.NONE,
+                producer.producerId(),
+                producer.producerEpoch(),
+                sequence,
+                new SimpleRecord(0, new byte[1]));
+        request.topicData()
+                .add(new ProduceRequestData.TopicProduceData()
+                        .setName(TOPIC)
+                        .setPartitionData(List.of(new ProduceRequestData.PartitionProduceData()
+                                .setIndex(1)
+                                .setRecords(batch))));
+        ProduceResponseData response = connection.call(request, 9);
+        return Errors.forCode(response.responses()
+                .iterator()
+                .next()
+                .partitionResponses()
+                .getFirst()
+                .errorCode());
     }
 
     private static RawConnection openConnection(NodeName.Kind nodeKind) throws IOException {
@@ -216,11 +315,12 @@ class DelayedRequestTest {
                 response.topics().getFirst().partitions().getFirst().errorCode());
     }
 
-    private static Errors endTransaction(RawConnection connection, InitProducerIdResponseData producer, boolean commit)
+    private static Errors endTransaction(
+            RawConnection connection, String transactionalId, InitProducerIdResponseData producer, boolean commit)
             throws IOException {
         EndTxnResponseData response = connection.call(
                 new EndTxnRequestData()
-                        .setTransactionalId("writer")
+                        .setTransactionalId(transactionalId)
                         .setProducerId(producer.producerId())
                         .setProducerEpoch(producer.producerEpoch())
                         .setCommitted(commit),
