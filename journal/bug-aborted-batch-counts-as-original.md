@@ -10,4 +10,4 @@ put a delayed copy of the aborted batch into the next transaction.
 
 **Test.** `DelayedRequestTest.takesNoBatchOfAnAbortedTransactionForTheOriginalOfARetry`.
 
-**Cost.** One look-up for each retry. The repeated transaction fails; KafkaJS then needs a new producer.
+**Cost.** One look-up for each retry. The repeated transaction fails, and both clients then need a new producer; librdkafka reports a fatal error.

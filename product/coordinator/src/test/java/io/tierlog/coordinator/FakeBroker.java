@@ -3,6 +3,7 @@ package io.tierlog.coordinator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tierlog.common.OffsetRange;
+import io.tierlog.common.PartitionId;
 import io.tierlog.common.RequestException;
 import io.tierlog.common.io.EventLoop;
 import io.tierlog.common.io.NodeEnvironment;
@@ -62,6 +63,8 @@ final class FakeBroker implements CoordinatorHost {
     AppendFault nextAppendFault = AppendFault.NONE;
     boolean confirmsLeadership = true;
     boolean hasController = true;
+    boolean isDeletionEnabled = true;
+    final Set<PartitionId> markerPartitionIds = new HashSet<>();
     int confirmationCount;
 
     /** The connection of the next requests; if null, each has a new one. */
@@ -150,6 +153,18 @@ final class FakeBroker implements CoordinatorHost {
     void deleteTopic(String name) {
         topics = topics.minus(topicIds.get(name));
         topicIds = topicIds.minus(name);
+        publishImage();
+    }
+
+    /** Starts the coordinator from a restored image that lacks the topic, which a broker then reports. */
+    void restoreWithLateTopic(String name) {
+        Topic topic = topics.get(topicIds.get(name));
+        isDeletionEnabled = false;
+        deleteTopic(name);
+        failOver();
+        advanceClusterTime(Duration.ofMinutes(1));
+        topics = topics.plus(topic.topicId(), topic);
+        topicIds = topicIds.plus(name, topic.topicId());
         publishImage();
     }
 
@@ -405,7 +420,7 @@ final class FakeBroker implements CoordinatorHost {
                 topicIds,
                 0,
                 image.firstTrackedProducerId(),
-                image.deletionQueue(),
+                image.deletionQueue().withEnabled(isDeletionEnabled),
                 image.unpublishedGaps(),
                 image.accessControl(),
                 image.committedLogs(),
@@ -441,6 +456,9 @@ final class FakeBroker implements CoordinatorHost {
 
     @Override
     public CompletableFuture<TransactionRequest.Response> sendRequest(TransactionRequest request) {
+        if (request instanceof TransactionRequest.Complete(PartitionId partitionId, var _)) {
+            markerPartitionIds.add(partitionId);
+        }
         return request instanceof TransactionRequest.Complete complete
                         && blockedMarkerProducerIds.contains(
                                 complete.outcome().producer().producerId())

@@ -193,6 +193,12 @@ public record MetadataImage(
         return topics.values().stream().anyMatch(topic -> topic.config().remoteAckEnabled());
     }
 
+    /** Returns whether a missing topic or partition cannot return. After a restore, a late broker may report it until deletion is enabled. */
+    public boolean isAbsenceFinal(UUID topicId) {
+        return deletionQueue.enabled()
+                || (restoreState != null && restoreState.topicIds().contains(topicId) && !topics.containsKey(topicId));
+    }
+
     public @Nullable Topic getTopic(String name) {
         UUID topicId = topicIdsByName.get(name);
         return topicId == null ? null : topics.get(topicId);

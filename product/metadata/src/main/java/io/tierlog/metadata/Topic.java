@@ -12,7 +12,8 @@ import org.jspecify.annotations.Nullable;
  * @param name a {@link DeletedTopicName} while the topic is deleted
  * @param purgeTimeMs the cluster time from which the deleted topic may be removed, or {@link #NOT_DELETED}
  * @param previousRetention null unless a lowered retention can be undone
- * @param minExpiryTimeMs the cluster time until which an undelete of the topic has suspended {@code retention.ms}, or 0
+ * @param minExpiryTimeMs the cluster time until which an undelete of the topic has suspended {@code retention.ms}, or 0. A
+ *     deletion raises it to the time of the deletion
  * @param rename null unless the topic was undeleted under another name
  */
 public record Topic(
@@ -55,7 +56,7 @@ public record Topic(
                 purgeTimeMs,
                 previousRetention,
                 holds,
-                getMinExpiryTimeMs(newConfig),
+                minExpiryTimeMs,
                 rename);
     }
 
@@ -85,11 +86,12 @@ public record Topic(
         return new Topic(topicId, name, config, partitions, purgeTimeMs, previousRetention, holds, timeMs, rename);
     }
 
-    /** Returns {@link #minExpiryTimeMs} as it would be with {@code newConfig}: a lowered retention applies at once. */
+    /** Returns {@link #minExpiryTimeMs} as it would be with {@code newConfig}: a lowered {@code retention.ms} applies at once. */
     public long getMinExpiryTimeMs(TopicConfig newConfig) {
-        return RetentionLimits.fromConfig(newConfig).isLowerThan(RetentionLimits.fromConfig(config))
-                ? 0
-                : minExpiryTimeMs;
+        RetentionLimits limits = RetentionLimits.fromConfig(config);
+        RetentionLimits highest =
+                previousRetention == null ? limits : limits.computeMaximum(previousRetention.limits());
+        return new RetentionLimits(newConfig.retentionMs(), -1).isLowerThan(highest) ? 0 : minExpiryTimeMs;
     }
 
     Topic withRename(TopicRename newRename) {

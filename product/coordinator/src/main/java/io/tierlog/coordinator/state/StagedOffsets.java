@@ -253,7 +253,8 @@ public final class StagedOffsets implements TransactionParticipant.Log {
                 staged.groupId(),
                 image.clusterTimeMs(),
                 staged.offsets().stream()
-                        .filter(offset -> image.getPartition(offset.partitionId()) != null)
+                        .filter(offset -> image.getPartition(offset.partitionId()) != null
+                                || !image.isAbsenceFinal(offset.partitionId().topicId()))
                         .toList());
         table.applyCommit(commit);
         log.writeRecord(commit);

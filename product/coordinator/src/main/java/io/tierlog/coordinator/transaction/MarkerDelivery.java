@@ -114,9 +114,10 @@ final class MarkerDelivery {
         });
     }
 
-    /** A participant was in this coordinator's or an earlier one's image, so one that is missing has been deleted. */
+    /** A participant was in this coordinator's or an earlier one's image, so one that is missing has been deleted, or a restore lacks it. */
     private CompletableFuture<?> sendMarker(PartitionId participant, Outcome outcome) {
         return host.getImage().getPartition(participant) == null
+                        && host.getImage().isAbsenceFinal(participant.topicId())
                 ? CompletableFuture.completedFuture(null)
                 : host.sendRequest(new TransactionRequest.Complete(participant, outcome));
     }

@@ -55,6 +55,8 @@ final class DeletionDecisions {
                 topic.topicId(),
                 new DeletedTopicName(topic.getOriginalName(), topic.topicId()).formatName(),
                 Math.max(1, computePurgeTimeMs())));
+        entry.addRecord(new MetadataRecord.ExpirySuspended(
+                topic.topicId(), Math.max(entry.getCurrentTimeMs(), topic.minExpiryTimeMs())));
     }
 
     /** Makes a deleted topic visible. Another {@code name} starts a leader epoch, which separates the producers' sequences. */
@@ -243,7 +245,10 @@ final class DeletionDecisions {
 
     /** Nobody could read or hold the records of {@code deletedTopic}, so they do not expire for as long as it was deleted. */
     private void suspendExpiry(Topic deletedTopic) {
-        long deletedDurationMs = Math.max(0, computePurgeTimeMs() - deletedTopic.purgeTimeMs());
+        // The first term is too low if the delay was lowered since, and the second if a suspension was still running.
+        long deletedDurationMs = Math.max(
+                Math.max(0, computePurgeTimeMs() - deletedTopic.purgeTimeMs()),
+                deletedTopic.minExpiryTimeMs() == 0 ? 0 : entry.getCurrentTimeMs() - deletedTopic.minExpiryTimeMs());
         entry.addRecord(new MetadataRecord.ExpirySuspended(
                 deletedTopic.topicId(),
                 Math.max(entry.getCurrentTimeMs(), deletedTopic.minExpiryTimeMs()) + deletedDurationMs));

@@ -32,7 +32,7 @@ final class RetentionCheck {
         TopicConfig config = topic.config();
         long nowMs = entry.getImage().clusterTimeMs();
         // No retention.ms allows the removal at a negative age.
-        long ageMs = nowMs < topic.minExpiryTimeMs() ? -1 : nowMs - findLastCommitTimeMs(log, request);
+        long ageMs = nowMs < topic.getMinExpiryTimeMs(config) ? -1 : nowMs - findLastCommitTimeMs(log, request);
         long retainedBytes = computeRetainedBytes(log, request);
         RetentionLimits limits = RetentionLimits.fromConfig(config);
         boolean expired = limits.allowsRemoval(ageMs, retainedBytes);
@@ -49,7 +49,9 @@ final class RetentionCheck {
                                     retainedBytes));
         }
         PreviousRetention previous = topic.previousRetention();
-        return previous == null || limits.computeMaximum(previous.limits()).allowsRemoval(ageMs, retainedBytes);
+        return previous == null
+                || limits.computeMaximum(previous.limits())
+                        .allowsRemoval(nowMs < topic.minExpiryTimeMs() ? -1 : ageMs, retainedBytes);
     }
 
     private static long findLastCommitTimeMs(RemoteLog log, ControllerRequest.ExpireSegments request) {

@@ -19,15 +19,7 @@ import org.junit.jupiter.api.Test;
 class PendingDeletionTest {
     private final TestCluster cluster = new TestCluster(3);
     private final PartitionId partition = cluster.createPartition(1, 2, 3);
-    private final DecisionInputs inputs = new DecisionInputs(
-            new Random(1),
-            _ -> true,
-            (_, _) -> false,
-            _ -> StoreAccess.UNKNOWN,
-            new LogReports(),
-            () -> 0,
-            () -> 0,
-            Duration.ofDays(1).toMillis());
+    private Duration deletionDelay = Duration.ofDays(1);
 
     @Test
     void removesNothingUnderARetentionThatWasRaised() {
@@ -79,6 +71,38 @@ class PendingDeletionTest {
         assertThat(cluster.getRemoteLog(partition).logStartOffset()).isEqualTo(10);
     }
 
+    @Test
+    void onlyHidesWhatALoweredRetentionExpiresDuringTheSuspension() {
+        undeleteTopicAfterItsRetention();
+
+        changeRetention(1000, -1);
+        expireFirstSegment();
+
+        assertThat(cluster.getRemoteLog(partition).getRetainedStartOffset()).isZero();
+    }
+
+    @Test
+    void keepsTheSuspensionWhenOnlyTheSizeLimitIsLowered() {
+        undeleteTopicAfterItsRetention();
+
+        changeRetention(5000, 1L << 40);
+
+        TestCluster.assertRefused(Errors.POLICY_VIOLATION, this::expireFirstSegment);
+    }
+
+    @Test
+    void suspendsExpiryAlthoughTheDelayWasLoweredSinceTheDeletion() {
+        cluster.changeSetting(partition, "retention.ms", "5000");
+        cluster.uploadSegment(partition, 10);
+        sendRequest(new ControllerRequest.DeleteTopic(partition.topicId()));
+        advanceTime(60_000);
+        deletionDelay = Duration.ofHours(12);
+        sendRequest(new ControllerRequest.UndeleteTopic(partition.topicId(), "events"));
+
+        advanceTime(59_000);
+        TestCluster.assertRefused(Errors.POLICY_VIOLATION, this::expireFirstSegment);
+    }
+
     private void undeleteTopicAfterItsRetention() {
         cluster.changeSetting(partition, "retention.ms", "5000");
         cluster.uploadSegment(partition, 10);
@@ -111,6 +135,15 @@ class PendingDeletionTest {
     }
 
     private void sendRequest(ControllerRequest<?> request) {
+        DecisionInputs inputs = new DecisionInputs(
+                new Random(1),
+                _ -> true,
+                (_, _) -> false,
+                _ -> StoreAccess.UNKNOWN,
+                new LogReports(),
+                () -> 0,
+                () -> 0,
+                deletionDelay.toMillis());
         EntryBuilder entry = new EntryBuilder(cluster.image, inputs);
         entry.decideRequest(request);
         cluster.image = cluster.image.applyEntry(

@@ -4,6 +4,7 @@ import io.tierlog.broker.LogService;
 import io.tierlog.common.PartitionId;
 import io.tierlog.common.RequestException;
 import io.tierlog.metadata.MetadataImage;
+import io.tierlog.metadata.PendingDeletion;
 import io.tierlog.metadata.TailStream;
 import io.tierlog.metadata.Topic;
 import io.tierlog.metadata.access.Requester;
@@ -15,9 +16,11 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.kafka.common.protocol.Errors;
 
 /** Answers the requests of {@code topic undelete}, {@code topic purge} and {@code hold} for one client. Owned by a shard. */
@@ -90,8 +93,10 @@ final class DeletionOperations {
             MetadataImage image = metadata.getImage();
             Topic visibleTopic = image.getVisibleTopic(topics.getFirst().topicId());
             return new PurgeScope(
-                    topics.stream()
-                            .map(Topic::topicId)
+                    // The metadata has no name for a topic that an earlier purge has removed, so every such topic
+                    // counts.
+                    Stream.concat(topics.stream().map(Topic::topicId), listPurgedTopicIds(image))
+                            .distinct()
                             .filter(topicId -> image.getTopic(topicId) == null)
                             .toList(),
                     visibleTopic == null ? null : visibleTopic.topicId(),
@@ -143,8 +148,20 @@ final class DeletionOperations {
                 .toList();
         if (topics.isEmpty()) {
             throw new RequestException(
-                    Errors.UNKNOWN_TOPIC_OR_PARTITION, "Topic %s does not exist, or has been purged".formatted(name));
+                    Errors.UNKNOWN_TOPIC_OR_PARTITION,
+                    "Topic %s does not exist, or has been purged".formatted(name)
+                            + (listPurgedTopicIds(image).findAny().isPresent()
+                                    ? "; the bucket still has objects of a purged topic"
+                                    : ""));
         }
         return topics;
+    }
+
+    /** Returns the removed topics whose objects are not all deleted. */
+    private static Stream<UUID> listPurgedTopicIds(MetadataImage image) {
+        return image.deletionQueue().deletions().values().stream()
+                .filter(deletion -> deletion.reason() != PendingDeletion.Reason.ABORTED_SECOND_PASS)
+                .map(deletion -> deletion.partitionId().topicId())
+                .filter(topicId -> image.getTopic(topicId) == null);
     }
 }

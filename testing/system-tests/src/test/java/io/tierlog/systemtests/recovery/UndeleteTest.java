@@ -4,6 +4,8 @@ import static io.tierlog.systemtests.harness.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tierlog.localstore.proxy.Fault;
+import io.tierlog.localstore.proxy.FaultRule;
 import io.tierlog.runtime.system.ParallelCalls;
 import io.tierlog.server.operator.OperatorRequest;
 import io.tierlog.systemtests.harness.TestClients;
@@ -238,6 +240,22 @@ class UndeleteTest {
             runCommand("topic undelete --topic events");
 
             assertThat(consumer.position(PARTITION)).isEqualTo(400);
+        }
+    }
+
+    @Test
+    void confirmsNoRepeatedPurgeWhileTheBucketHasTheSegments() throws Exception {
+        clients.flushTopic(TOPIC);
+        admin.deleteTopics(List.of(TOPIC)).all().get();
+        clients.createTieredTopic(TOPIC, 1);
+        cluster.getStoreFaults()
+                .setRules(FaultRule.injectFault(Fault.SERVER_ERROR)
+                        .withMethod("POST")
+                        .withUriPattern(".*delete.*"));
+
+        for (int attempt = 0; attempt < 2; attempt++) {
+            assertThat(runFailingCommand("topic purge --topic events --timeout-seconds 10"))
+                    .contains("object deletions are queued");
         }
     }
 
