@@ -1,5 +1,6 @@
 package io.tierlog.controller;
 
+import io.tierlog.common.StoreAccess;
 import io.tierlog.common.PartitionId;
 import io.tierlog.common.RequestException;
 import io.tierlog.common.io.Connection;
@@ -56,6 +57,9 @@ final class ActiveController implements BucketJobs.Host {
 
         /** Ends this leadership; another one starts if the controller is still the leader. */
         void restartLeadership(String reason);
+
+        /** Tries to make another controller the leader. It may be called repeatedly. */
+        void transferLeadership(String reason);
 
         /** Ends this leadership, and starts no other in this process. */
         void haltController(String reason);
@@ -172,6 +176,12 @@ final class ActiveController implements BucketJobs.Host {
             detector.removeObsoleteSessions(getImage());
             periodicDecisions.checkBrokers(getImage());
             readers.publishReaders(detector.getSessions());
+            if (bucketJobs.getStoreAccess() == StoreAccess.FAILING) {
+                detector.requestStoreProbes();
+                if (detector.hasBrokerWith(StoreAccess.AVAILABLE)) {
+                    owner.transferLeadership("it cannot write to the store, and a broker can");
+                }
+            }
             propagation.releaseReplies();
         }
     }

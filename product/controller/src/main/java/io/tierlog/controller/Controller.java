@@ -44,6 +44,9 @@ public final class Controller {
     private static final int WAIT_LOG_STATUS_COUNT = 10;
     private static final Duration LEADERSHIP_RESTART_DELAY = Duration.ofMillis(20);
 
+    /** Limits the changes of the active controller while every controller has the same fault. */
+    private static final long TRANSFER_INTERVAL_NANOS = Duration.ofSeconds(30).toNanos();
+
     private final NodeEnvironment environment;
     private final ControllerConfig config;
     private final ConsensusLog log;
@@ -61,6 +64,7 @@ public final class Controller {
     private @Nullable ActiveController activeController;
     private long leaderTerm = ConsensusLog.NOT_LEADER;
     private long lastStatusNanos;
+    private long nextTransferNanos = Long.MIN_VALUE;
     private int waitingStatusCount;
 
     public Controller(NodeEnvironment environment, ControllerConfig config, ConsensusLog log, ObjectStore store) {
@@ -264,6 +268,16 @@ public final class Controller {
         public void restartLeadership(String reason) {
             stopLeadership(reason);
             loop.schedule(LEADERSHIP_RESTART_DELAY, Controller.this::startLeadership);
+        }
+
+        @Override
+        public void transferLeadership(String reason) {
+            long nowNanos = runningClock.getRunningNanos();
+            if (nowNanos >= nextTransferNanos) {
+                nextTransferNanos = nowNanos + TRANSFER_INTERVAL_NANOS;
+                LOG.warn("This controller offers its leadership to another one, because {}", reason);
+                log.requestLeadershipTransfer();
+            }
         }
 
         @Override

@@ -175,12 +175,14 @@ public record MetadataImage(
      * the commits and transaction decisions of the topics with {@code remote.ack.enable}.
      */
     public boolean hasRemoteAcknowledgements(Topic topic) {
-        if (tail.streams().values().stream().anyMatch(TailStream::requiresSeal)) {
-            return true;
-        }
         return topic.name().equals(Topic.OFFSETS_TOPIC_NAME)
-                ? topics.values().stream().anyMatch(other -> other.config().remoteAckEnabled())
-                : topic.config().remoteAckEnabled();
+                ? hasRemoteAcknowledgements()
+                : topic.config().remoteAckEnabled() || tail.requiresSeals();
+    }
+
+    /** Returns whether that holds for any topic. */
+    public boolean hasRemoteAcknowledgements() {
+        return tail.requiresSeals() || topics.values().stream().anyMatch(topic -> topic.config().remoteAckEnabled());
     }
 
     /** Also returns a deleted topic that is not purged yet. {@link #topicIdsByName} has no such topic. */

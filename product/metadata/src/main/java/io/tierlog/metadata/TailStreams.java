@@ -38,6 +38,11 @@ public record TailStreams(
                 .toList();
     }
 
+    /** See {@link TailStream#requiresSeal}. */
+    boolean requiresSeals() {
+        return streams.values().stream().anyMatch(TailStream::requiresSeal);
+    }
+
     /** Returns what the sealed streams hold of a partition, in the order of the start offsets. */
     public List<TailExtent> listSealedExtents(PartitionId partitionId) {
         return streams.values().stream()

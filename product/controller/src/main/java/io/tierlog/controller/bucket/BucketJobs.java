@@ -1,5 +1,9 @@
 package io.tierlog.controller.bucket;
 
+import java.nio.ByteBuffer;
+import io.tierlog.objectformat.TailKey;
+import io.tierlog.common.io.StoreProbe;
+import io.tierlog.common.StoreAccess;
 import io.tierlog.common.Backoff;
 import io.tierlog.common.PartitionId;
 import io.tierlog.common.io.EventLoop;
@@ -41,6 +45,11 @@ public final class BucketJobs {
         BucketJobs createJobs(EventLoop loop, Host host);
     }
 
+    /** A snapshot that takes longer starts the probes of the store. */
+    private static final Duration SNAPSHOT_STALL_TIME = Duration.ofSeconds(2);
+
+    private final EventLoop loop;
+    private final StoreProbe storeProbe;
     private final SnapshotPublisher publisher;
     private final DeletionJob deletionJob;
     private final BucketMonitor monitor;
@@ -62,6 +71,8 @@ public final class BucketJobs {
             BucketMetrics metrics,
             Host host) {
         this.host = host;
+        this.loop = loop;
+        this.storeProbe = new StoreProbe(loop, () -> writeProbe(store));
         this.generationCheck = new GenerationCheck(loop, store, host, environment.generateId());
         Supplier<Backoff> backoffFactory =
                 () -> new Backoff(Duration.ofMillis(250), Duration.ofSeconds(5), environment.random());
@@ -105,6 +116,33 @@ public final class BucketJobs {
         monitor.start();
         tailSealer.sealAbandonedStreams();
         tailDeletionJob.sweepDueStreams();
+        probeStore();
+    }
+
+    /** Returns what the probes show. They run while acknowledgements rely on the bucket and a job makes no progress. */
+    public StoreAccess getStoreAccess() {
+        return storeProbe.getAccess();
+    }
+
+    private void probeStore() {
+        loop.schedule(StoreProbe.TICK_INTERVAL, this::probeStore);
+        boolean isStalled = publisher.isPublishingFor(SNAPSHOT_STALL_TIME)
+                || monitor.getFailure() != null
+                || tailSealer.hasFailedAttempts();
+        storeProbe.onTick(isStalled && host.getImage().hasRemoteAcknowledgements());
+    }
+
+    private CompletableFuture<?> writeProbe(ObjectStore store) {
+        return checkBucket()
+                .thenCompose(_ -> store.putObjectIfAbsent(
+                        TailKey.formatProbeKey(host.getImage().clusterId()), ByteBuffer.allocate(0)));
+    }
+
+    /** Completes on the loop if the bucket is the cluster's. */
+    private CompletableFuture<MetadataListing> checkBucket() {
+        CompletableFuture<MetadataListing> check = new CompletableFuture<>();
+        generationCheck.checkGeneration(check::complete, check::completeExceptionally);
+        return check;
     }
 
     /** Returns why this controller cannot use the bucket at present, or null. */
@@ -145,9 +183,7 @@ public final class BucketJobs {
             return null;
         }
         // In another bucket every object would seem to be absent.
-        CompletableFuture<MetadataListing> check = new CompletableFuture<>();
-        generationCheck.checkGeneration(check::complete, check::completeExceptionally);
-        return check.thenCompose(_ -> abortedUploadSearch.keepCompleteObjects(partitionId, uploads));
+        return checkBucket().thenCompose(_ -> abortedUploadSearch.keepCompleteObjects(partitionId, uploads));
     }
 
     /** Notes the records of a committed entry. */

@@ -70,6 +70,8 @@ final class SnapshotPublisher {
     /** Whether a snapshot is in progress or waits for its retry. */
     private boolean publishing;
 
+    private long publishingSinceNanos;
+
     /** The latest snapshots of this leadership that have been read back, oldest first. */
     private final Deque<SnapshotId> verifiedSnapshots = new ArrayDeque<>();
 
@@ -122,6 +124,11 @@ final class SnapshotPublisher {
 
     long getLastSizeBytes() {
         return lastSizeBytes;
+    }
+
+    /** Returns whether a snapshot has been in progress for {@code duration}, with its retries. */
+    boolean isPublishingFor(Duration duration) {
+        return publishing && clock.getMonotonicNanos() - publishingSinceNanos >= duration.toNanos();
     }
 
     /** Returns why the last snapshot failed, or null. */
@@ -177,7 +184,10 @@ final class SnapshotPublisher {
             timer = loop.schedule(ENTRY_POLL_INTERVAL, this::publishSnapshot);
             return;
         }
-        publishing = true;
+        if (!publishing) {
+            publishing = true;
+            publishingSinceNanos = clock.getMonotonicNanos();
+        }
         generationCheck.checkGeneration(this::writeSnapshot, this::retrySnapshot);
     }
 

@@ -83,6 +83,11 @@ final class TailSealer {
         }
     }
 
+    boolean hasFailedAttempts() {
+        return sealingsByStreamId.values().stream()
+                .anyMatch(sealing -> sealing.failureCount > 0 && sealing.unreadableObject == null);
+    }
+
     /** Describes an unreadable object that prevents a seal, or returns null. */
     @Nullable
     String getFailure() {

@@ -113,7 +113,9 @@ public final class RatisConsensusLog implements ConsensusLog, AutoCloseable {
         if (currentMember != null && ownReport.role() == MemberReport.Role.LEADER) {
             supervisor.sampleOtherMembers(ownReport).stream()
                     .filter(report -> report.role() == MemberReport.Role.FOLLOWER)
-                    .max(Comparator.comparing(MemberReport::lastEntry, MemberReport.LOG_ORDER))
+                    .max(Comparator.comparing(MemberReport::lastEntry, MemberReport.LOG_ORDER)
+                            // The next node id in cyclic order, so that repeated transfers reach every member.
+                            .thenComparingLong(report -> -Integer.toUnsignedLong(report.nodeId() - ownReport.nodeId())))
                     .ifPresent(successor -> currentMember.transferLeadership(successor.peerId()));
         }
     }

@@ -15,8 +15,6 @@ import org.junit.jupiter.api.Test;
 /** Open bugs that stop writes although healthy nodes could serve them. */
 class AvailabilityIssuesTest extends KnownIssueFixture {
     @Test
-    @ExpectedFailure(
-            "An active controller that alone lacks the store stays active, so restarted brokers get no tail stream")
     void acceptsWritesAfterARollingRestartWhileTheActiveControllerLacksTheStore() {
         PartitionId orders = createTopic("orders", FIRST_BROKERS, REMOTE_ACK);
         disconnectFromStore(cluster.getControllers().getQuorum().getLeader());
@@ -30,7 +28,7 @@ class AvailabilityIssuesTest extends KnownIssueFixture {
         runForSeconds(20);
 
         Optional<Long> offset = tryProduceBatch(orders, createBatch("second"));
-        assertPromise(() -> assertThat(offset).as("acknowledged offset").isPresent());
+        assertThat(offset).as("acknowledged offset").isPresent();
     }
 
     @Test

@@ -108,6 +108,27 @@ class RemoteAvailabilityTest extends KnownIssueFixture {
         assertThat(measureWrite()).isLessThan(Duration.ofSeconds(2));
     }
 
+    @ParameterizedTest
+    @EnumSource(names = {"ACCESS_DENIED", "HANG"})
+    void activatesTheOnlyControllerThatCanWriteToTheStore(StoreFault fault) {
+        List<SimulatedNode> controllers = cluster.getControllers().getNodes();
+        SimulatedNode connected = controllers.stream()
+                .filter(node -> !node.equals(cluster.getControllers().getQuorum().getLeader()))
+                .findFirst()
+                .orElseThrow();
+        store.setFaultInjector(call -> controllers.stream().noneMatch(node -> !node.equals(connected) && node.getName().equals(call.nodeName()))
+                ? StoreFault.NONE
+                : fault);
+        killBrokers(List.of(4));
+        startBrokers(List.of(4));
+
+        runForSeconds(300);
+
+        assertThat(cluster.getControllers().getQuorum().getLeader()).isSameAs(connected);
+        orders = createTopic("invoices", LAST_BROKERS, REMOTE_ACK);
+        assertThat(measureWrite()).isLessThan(Duration.ofSeconds(2));
+    }
+
     private Duration measureWrite() {
         long startNanos = simulation.getNowNanos();
         produceValue(orders, "measured");
