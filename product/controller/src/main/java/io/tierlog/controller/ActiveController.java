@@ -1,8 +1,8 @@
 package io.tierlog.controller;
 
-import io.tierlog.common.StoreAccess;
 import io.tierlog.common.PartitionId;
 import io.tierlog.common.RequestException;
+import io.tierlog.common.StoreAccess;
 import io.tierlog.common.io.Connection;
 import io.tierlog.common.io.EventLoop;
 import io.tierlog.common.io.NodeEnvironment;

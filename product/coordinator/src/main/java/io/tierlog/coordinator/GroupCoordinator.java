@@ -148,7 +148,7 @@ public final class GroupCoordinator {
             OffsetCommitRequestData request, CommitSender sender) {
         return submitRequest(
                 request.groupId(),
-                GroupOperation.createWrite(groups -> groups.offsets().commitOffsets(request, sender)));
+                GroupOperation.createDeferred(groups -> groups.offsets().commitDurably(request, sender, groups.log())));
     }
 
     public CompletableFuture<OffsetFetchResponseData.OffsetFetchResponseGroup> fetchOffsets(

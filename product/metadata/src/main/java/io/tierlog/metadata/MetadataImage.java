@@ -182,7 +182,8 @@ public record MetadataImage(
 
     /** Returns whether that holds for any topic. */
     public boolean hasRemoteAcknowledgements() {
-        return tail.requiresSeals() || topics.values().stream().anyMatch(topic -> topic.config().remoteAckEnabled());
+        return tail.requiresSeals()
+                || topics.values().stream().anyMatch(topic -> topic.config().remoteAckEnabled());
     }
 
     /** Also returns a deleted topic that is not purged yet. {@link #topicIdsByName} has no such topic. */

@@ -1,13 +1,11 @@
 package io.tierlog.controller.bucket;
 
-import java.nio.ByteBuffer;
-import io.tierlog.objectformat.TailKey;
-import io.tierlog.common.io.StoreProbe;
-import io.tierlog.common.StoreAccess;
 import io.tierlog.common.Backoff;
 import io.tierlog.common.PartitionId;
+import io.tierlog.common.StoreAccess;
 import io.tierlog.common.io.EventLoop;
 import io.tierlog.common.io.NodeEnvironment;
+import io.tierlog.common.io.StoreProbe;
 import io.tierlog.common.io.Worker;
 import io.tierlog.metadata.MetadataImage;
 import io.tierlog.metadata.MetadataRecord;
@@ -17,7 +15,9 @@ import io.tierlog.metadata.decision.AbortedUploads;
 import io.tierlog.metadata.decision.EntryBuilder;
 import io.tierlog.metadata.rpc.ControllerRequest;
 import io.tierlog.objectformat.MetadataListing;
+import io.tierlog.objectformat.TailKey;
 import io.tierlog.objectstore.ObjectStore;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

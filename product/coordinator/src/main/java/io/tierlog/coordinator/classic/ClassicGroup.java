@@ -233,6 +233,15 @@ public final class ClassicGroup implements Membership {
     }
 
     @Override
+    public boolean isRebalancing(String memberId) {
+        ClassicMember member = members.findMember(memberId);
+        return member != null
+                && (getState() != GroupState.STABLE
+                        || (getProtocolType().equals(ConsumerProtocol.PROTOCOL_TYPE)
+                                && member.hasRevokedPartitions(rebalancer.getProtocolName())));
+    }
+
+    @Override
     public void validateCommit(OffsetCommitRequestData request, List<PartitionId> partitionIds) {
         requireCurrentMember(request.memberId(), request.groupInstanceId(), request.generationIdOrMemberEpoch());
         if (getState() == GroupState.COMPLETING_REBALANCE) {

@@ -124,6 +124,18 @@ final class ClassicMember {
         }
     }
 
+    /** Returns whether a cooperative consumer joined with partitions that it was not assigned again, so that it must rejoin. */
+    boolean hasRevokedPartitions(String protocolName) {
+        try {
+            return !Set.copyOf(ConsumerProtocol.deserializeAssignment(ByteBuffer.wrap(assignment))
+                            .partitions())
+                    .containsAll(ConsumerProtocol.deserializeSubscription(ByteBuffer.wrap(getMetadata(protocolName)))
+                            .ownedPartitions());
+        } catch (SchemaException e) {
+            return false;
+        }
+    }
+
     void answerJoin(JoinGroupResponseData response) {
         if (pendingJoin != null) {
             pendingJoin.complete(response);

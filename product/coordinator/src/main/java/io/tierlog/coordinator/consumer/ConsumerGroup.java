@@ -301,6 +301,12 @@ public final class ConsumerGroup implements Membership {
 
     /** A commit may overlap the heartbeat that raises the member's epoch, so an older epoch counts for partitions that it kept. */
     @Override
+    public boolean isRebalancing(String memberId) {
+        ConsumerMember member = members.findMember(memberId);
+        return member != null && !(member.revoking.isEmpty() && member.unconfirmed.isEmpty());
+    }
+
+    @Override
     public void validateCommit(OffsetCommitRequestData request, List<PartitionId> partitionIds) {
         ConsumerMember member = members.requireMember(request.memberId(), null);
         int epoch = request.generationIdOrMemberEpoch();

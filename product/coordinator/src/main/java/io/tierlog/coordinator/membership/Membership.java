@@ -31,6 +31,9 @@ public interface Membership {
     /** Throws unless the member may commit offsets of {@code partitionIds}. */
     void validateCommit(OffsetCommitRequestData request, List<PartitionId> partitionIds);
 
+    /** Returns whether the member exists, and must rejoin or apply a changed assignment. */
+    boolean isRebalancing(String memberId);
+
     /** See {@link MemberIndex#getCommitConnections}. */
     Map<String, Long> getCommitConnections();
 

@@ -7,6 +7,7 @@ import io.tierlog.common.TopicIds;
 import io.tierlog.coordinator.consumer.ConsumerGroup;
 import io.tierlog.coordinator.log.GroupRecord;
 import io.tierlog.coordinator.log.GroupRecord.CommittedOffset;
+import io.tierlog.coordinator.log.StateLog;
 import io.tierlog.coordinator.membership.GroupConfig;
 import io.tierlog.coordinator.membership.Membership;
 import io.tierlog.coordinator.membership.StateBudget;
@@ -18,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -63,6 +65,37 @@ public final class OffsetRequests {
         this.budget = budget;
         this.imageSupplier = imageSupplier;
         this.recordWriter = recordWriter;
+    }
+
+    /** Like {@link #commitOffsets} without a producer, and waits for the bucket if one of the topics has {@code remote.ack.enable}. */
+    public CompletableFuture<OffsetCommitResponseData> commitDurably(
+            OffsetCommitRequestData request, CommitSender sender, StateLog log) {
+        OffsetCommitResponseData response = commitOffsets(request, sender);
+        if (request.topics().stream()
+                .map(topic -> findTopic(imageSupplier.get(), topic.topicId(), topic.name()))
+                .noneMatch(topic -> topic != null && topic.config().remoteAckEnabled())) {
+            return CompletableFuture.completedFuture(response);
+        }
+        return log.awaitCommit(true).handle((_, failure) -> {
+            if (failure != null) {
+                throw new RequestException(
+                        selectUploadError(request),
+                        "The commit of groupId=%s has not reached the object store: %s"
+                                .formatted(request.groupId(), failure.getMessage()));
+            }
+            return response;
+        });
+    }
+
+    /**
+     * Returns an error after which a client keeps its connection. The Java consumer repeats its commit before a rebalance for as long
+     * as the error is retriable, so a rebalancing member gets one that is not.
+     */
+    private Errors selectUploadError(OffsetCommitRequestData request) {
+        Membership membership = table.findMembership(request.groupId());
+        return membership != null && membership.isRebalancing(request.memberId())
+                ? Errors.REBALANCE_IN_PROGRESS
+                : Errors.COORDINATOR_LOAD_IN_PROGRESS;
     }
 
     /** Commits the offsets at once or, if {@code sender} has a producer, stages them for its open transaction. */

@@ -40,7 +40,6 @@ class LostTailIssuesTest extends KnownIssueFixture {
     }
 
     @Test
-    @ExpectedFailure("An offset commit does not wait for the bucket, even if its topic has remote.ack.enable")
     void keepsAnOffsetCommitAsDurablyAsARecord() {
         createOffsetsTopic();
         createTopic("orders", FIRST_BROKERS, REMOTE_ACK);
@@ -52,7 +51,7 @@ class LostTailIssuesTest extends KnownIssueFixture {
         recoverPartitions();
 
         long offset = fetchCommittedOffset("billing");
-        assertPromise(() -> assertThat(offset).isGreaterThanOrEqualTo(acknowledgedOffset));
+        assertThat(offset).isGreaterThanOrEqualTo(acknowledgedOffset);
     }
 
     @Test

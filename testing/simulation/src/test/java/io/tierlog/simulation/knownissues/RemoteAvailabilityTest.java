@@ -113,10 +113,13 @@ class RemoteAvailabilityTest extends KnownIssueFixture {
     void activatesTheOnlyControllerThatCanWriteToTheStore(StoreFault fault) {
         List<SimulatedNode> controllers = cluster.getControllers().getNodes();
         SimulatedNode connected = controllers.stream()
-                .filter(node -> !node.equals(cluster.getControllers().getQuorum().getLeader()))
+                .filter(node ->
+                        !node.equals(cluster.getControllers().getQuorum().getLeader()))
                 .findFirst()
                 .orElseThrow();
-        store.setFaultInjector(call -> controllers.stream().noneMatch(node -> !node.equals(connected) && node.getName().equals(call.nodeName()))
+        store.setFaultInjector(call -> controllers.stream()
+                        .noneMatch(node ->
+                                !node.equals(connected) && node.getName().equals(call.nodeName()))
                 ? StoreFault.NONE
                 : fault);
         killBrokers(List.of(4));
