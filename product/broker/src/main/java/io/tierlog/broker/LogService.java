@@ -91,7 +91,7 @@ public interface LogService extends ReadService {
     /**
      * Completes when every record that was committed before the call is uploaded.
      *
-     * @param stopWrites for a full stop: also refuses further writes for a minute, and records that everything is uploaded
+     * @param stopWrites for a full stop: also refuses further writes for 15 s, and records that everything is uploaded
      */
     CompletableFuture<Void> flushPartition(PartitionId partitionId, boolean stopWrites, int timeoutMs);
 

@@ -114,6 +114,26 @@ class CommittedOffsetTest {
         assertThat(broker.await(broker.fetchOffset("dispatch"))).isEqualTo(101);
     }
 
+    @Test
+    void revivesNoGroupWhoseDeletionPrecedesAnUploadedCheckpointAfterARecovery() {
+        broker.await(broker.commitOffset("deleted", 17));
+        broker.uploadLog();
+        broker.await(broker.coordinator.deleteGroup("deleted", broker.createSender()));
+        for (int offset = 0; broker.supersededOffset == 0; offset++) {
+            broker.await(broker.commitOffset("dispatch", offset));
+        }
+        broker.await(broker.commitOffset("dispatch", 1000));
+        broker.skipUploads();
+        broker.failOver();
+        broker.uploadLog();
+        assertThat(broker.logStartOffset).isZero();
+
+        broker.recoverFromBucket();
+
+        assertThat(broker.await(broker.fetchOffset("deleted"))).isEqualTo(-1);
+        assertThat(broker.await(broker.fetchOffset("dispatch"))).isEqualTo(1000);
+    }
+
     /** Full disks refuse further commits, so no later checkpoint replaces the lost request. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})

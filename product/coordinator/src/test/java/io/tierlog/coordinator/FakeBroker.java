@@ -199,6 +199,13 @@ final class FakeBroker implements CoordinatorHost {
         publishImage();
     }
 
+    /** Moves the remote end offset past the superseded records, as during a store outage. */
+    void skipUploads() {
+        gaps.add(new OffsetRange(remoteEndOffset, supersededOffset));
+        remoteEndOffset = supersededOffset;
+        publishImage();
+    }
+
     /** Loses what is not uploaded, and resumes after a gap. */
     void recoverFromBucket() {
         supersededOffset = 0;
@@ -450,6 +457,10 @@ final class FakeBroker implements CoordinatorHost {
 
     @Override
     public CompletableFuture<ControllerRequest.ProducerIdBlock> allocateProducerIds() {
+        if (!hasController) {
+            return CompletableFuture.failedFuture(
+                    new RequestException(Errors.REQUEST_TIMED_OUT, "No controller is active"));
+        }
         nextProducerId += 1000;
         return CompletableFuture.completedFuture(new ControllerRequest.ProducerIdBlock(nextProducerId - 1000, 1000));
     }

@@ -1,7 +1,9 @@
 package io.tierlog.coordinator;
 
+import io.tierlog.common.PartitionId;
 import io.tierlog.coordinator.participant.ProducerIdentity;
 import io.tierlog.coordinator.participant.TransactionalWrite;
+import io.tierlog.metadata.Topic;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
@@ -49,6 +51,14 @@ final class FakeProducer {
 
     CompletableFuture<ProducerIdentity> sendEnd(boolean commit) {
         return transactions.endTransaction(transactionalId, identity, commit, usesKip890, broker.getConnectionNanos());
+    }
+
+    FakeProducer addOffsetsPartition() {
+        PartitionId partitionId = new PartitionId(
+                broker.getImage().getTopic(Topic.OFFSETS_TOPIC_NAME).topicId(), 0);
+        broker.await(transactions.addParticipants(
+                transactionalId, identity, List.of(partitionId), broker.getConnectionNanos()));
+        return this;
     }
 
     FakeProducer stageOffset(String groupId, long offset) {

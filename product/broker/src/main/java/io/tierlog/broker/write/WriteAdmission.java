@@ -17,7 +17,8 @@ import org.apache.kafka.common.protocol.Errors;
  * loop.
  */
 final class WriteAdmission {
-    private static final Duration WRITE_STOP_DURATION = Duration.ofMinutes(1);
+    /** A full stop repeats its request within this time, so an abandoned one blocks writes and markers only briefly. */
+    private static final Duration WRITE_STOP_DURATION = Duration.ofSeconds(15);
 
     private final Clock clock;
     private final ServedPartition partition;

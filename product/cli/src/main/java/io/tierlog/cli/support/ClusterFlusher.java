@@ -28,6 +28,8 @@ public final class ClusterFlusher {
      */
     private static final long INITIAL_ROUND_TIMEOUT_MS = 10_000;
 
+    private static final Duration WRITE_STOP_RENEWAL_INTERVAL = Duration.ofSeconds(3);
+
     private static final int MAX_LISTED_PARTITION_COUNT = 5;
 
     private final OperatorClient client;
@@ -60,6 +62,32 @@ public final class ClusterFlusher {
                         .noneMatch(entry -> entry.name().equals(topic))) {
             throw new CommandException("The topic " + topic + " does not exist");
         }
+        List<Thread> renewals = stopWrites
+                ? initialCluster.brokers().stream()
+                        .map(broker -> Thread.startVirtualThread(() -> renewWriteStop(broker)))
+                        .toList()
+                : List.of();
+        try {
+            return awaitUploads(initialCluster, timeout, deadlineNanos);
+        } finally {
+            renewals.forEach(Thread::interrupt);
+        }
+    }
+
+    /** Keeps the flushed partitions of {@code broker} from accepting writes again, until this thread is interrupted. */
+    private void renewWriteStop(BrokerEntry broker) {
+        try {
+            while (true) {
+                Thread.sleep(WRITE_STOP_RENEWAL_INTERVAL);
+                flushBroker(broker, 1);
+            }
+        } catch (InterruptedException _) {
+            Thread.currentThread().interrupt();
+        }
+    }
+
+    private int awaitUploads(ClusterDescription initialCluster, Duration timeout, long deadlineNanos)
+            throws IOException, InterruptedException {
         // Only partitions that exist now can hold records that were committed before the call.
         Set<PartitionId> requiredPartitions = new HashSet<>();
         listUnflushedPartitions(initialCluster).forEach(partition -> requiredPartitions.add(partition.id()));

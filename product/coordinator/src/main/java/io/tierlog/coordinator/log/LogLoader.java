@@ -16,6 +16,11 @@ public final class LogLoader {
     private long nextOffset;
     private long endOffset;
     private long loadedBytes;
+    private long startOffset;
+    private long lastGapEndOffset;
+
+    /** Whether this pass only moves {@link #startOffset} to the last checkpoint that no gap interrupts. */
+    private boolean searchingCheckpoint;
 
     /** Creates a loader; {@code completionListener} receives the size of the log in bytes. */
     public LogLoader(LogChannel channel, Consumer<GroupRecord> recordConsumer, LongConsumer completionListener) {
@@ -26,14 +31,24 @@ public final class LogLoader {
 
     public void startLoading() {
         channel.confirmHighWatermark(highWatermark -> {
-            nextOffset = channel.getRemoteLog().getObsoleteEndOffset();
+            startOffset = channel.getRemoteLog().getObsoleteEndOffset();
+            nextOffset = startOffset;
             endOffset = highWatermark;
+            // A checkpoint only adds to the earlier state, whose removals may be in the gap.
+            searchingCheckpoint = channel.getRemoteLog().gaps().stream().anyMatch(gap -> gap.endOffset() > startOffset);
             readNextBatches();
         });
     }
 
     private void readNextBatches() {
         skipGaps();
+        if (nextOffset >= endOffset && searchingCheckpoint) {
+            searchingCheckpoint = false;
+            nextOffset = startOffset;
+            decoder = new EntryCodec.Decoder();
+            loadedBytes = 0;
+            skipGaps();
+        }
         if (nextOffset >= endOffset) {
             completionListener.accept(loadedBytes);
             return;
@@ -49,6 +64,7 @@ public final class LogLoader {
         long offset = channel.getRemoteLog().skipGaps(nextOffset);
         if (offset != nextOffset) {
             nextOffset = offset;
+            lastGapEndOffset = offset;
             // A gap can start and end inside an entry, whose fragments must not be joined.
             decoder = new EntryCodec.Decoder();
         }
@@ -62,9 +78,17 @@ public final class LogLoader {
         }
         nextOffset++;
         try {
-            decoder.decodeFragment(fragment.value(), source).forEach(recordConsumer);
+            decoder.decodeFragment(fragment.value(), source)
+                    .forEach(searchingCheckpoint ? this::inspectRecord : recordConsumer);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
+        }
+    }
+
+    private void inspectRecord(GroupRecord record) {
+        if (record instanceof GroupRecord.CheckpointCompleted(long checkpointOffset)
+                && checkpointOffset >= lastGapEndOffset) {
+            startOffset = Math.max(startOffset, checkpointOffset);
         }
     }
 }

@@ -32,6 +32,12 @@ final class ProducerIdPool {
         return producerIds.isEmpty() ? allocateBlock() : CompletableFuture.completedFuture(null);
     }
 
+    /** Returns whether {@link #takeIdentity} would succeed, and otherwise starts an allocation. */
+    boolean hasId() {
+        var _ = awaitId();
+        return !producerIds.isEmpty();
+    }
+
     /** Returns the first epoch of an unused id, or throws a retriable error. */
     ProducerIdentity takeIdentity() {
         if (producerIds.size() <= REFILL_COUNT) {

@@ -29,15 +29,13 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Decides the transactions of one partition of the offsets topic. A request changes the state at once, and the caller holds its
- * response back until the records are committed. Refusals are thrown before any change. Owned by the shard.
+ * response back until the records are committed. Owned by the shard.
  */
 public final class TransactionCoordinator {
     private static final Logger LOG = LoggerFactory.getLogger(TransactionCoordinator.class);
 
     /** The delivery of markers is recorded only if no other record of the id follows, because repeating it is harmless. */
     private static final long DELIVERY_RECORD_DELAY_MS = 1_000;
-
-    private static final long ABORT_RETRY_MS = 500;
 
     /** The default {@code delivery.timeout.ms}, within which a producer sends the batch that its commit has overtaken. */
     private static final long EARLY_COMMIT_TIMEOUT_NANOS = Duration.ofMinutes(2).toNanos();
@@ -83,6 +81,10 @@ public final class TransactionCoordinator {
 
     /** Continues the deliveries and the timeouts after a load. */
     public void resumeTransactions() {
+        if (!table.listIds().isEmpty()) {
+            // The controllers may be unavailable when a producer reaches its last epoch.
+            var _ = producerIds.awaitId();
+        }
         for (TransactionalId id : table.listIds()) {
             id.decisions.stream()
                     .filter(TransactionalId.Decision::isPending)
@@ -134,8 +136,9 @@ public final class TransactionCoordinator {
             }
             TransactionalId id = replaceProducer(name, timeoutMs, expected);
             id.connection.setConnection(connectionNanos);
-            ProducerIdentity producer = id.producer;
-            return awaitMarkers(id, () -> !id.hasPendingDecision(), () -> CompletableFuture.completedFuture(producer));
+            ProducerIdentity producer = obtainUsableProducer(id);
+            return awaitMarkers(
+                    id, () -> listBlockingDecisions(id).isEmpty(), () -> CompletableFuture.completedFuture(producer));
         });
     }
 
@@ -154,8 +157,11 @@ public final class TransactionCoordinator {
         if (!id.isOpen() && mayHaveLostRecords(id)) {
             throw createFencedException(id, producer);
         }
-        if (!id.isOpen() && !id.allowsNextTransaction()) {
-            return awaitMarkers(id, id::allowsNextTransaction, () -> addParticipants(name, producer, partitionIds));
+        if (!allowsParticipants(id, partitionIds)) {
+            return awaitMarkers(
+                    id,
+                    () -> allowsParticipants(id, partitionIds),
+                    () -> addParticipants(name, producer, partitionIds));
         }
         List<GroupRecord.Participant> added = partitionIds.stream()
                 .distinct()
@@ -198,7 +204,7 @@ public final class TransactionCoordinator {
                     && mayHaveLostSuccessor(known, known.decisions.getLast().outcome())) {
                 throw createFencedException(known, producer);
             }
-            return confirmState(known, known.producer);
+            return confirmState(known, obtainUsableProducer(known));
         }
         TransactionalId id = requireProducer(name, producer);
         if (!id.isOpen() && mayHaveLostRecords(id)) {
@@ -329,7 +335,7 @@ public final class TransactionCoordinator {
                 throw createFencedException(id, expected);
             }
             return id;
-        } else if (!id.isOpen() && id.hasPendingDecision() && mayHaveLostRecords(id)) {
+        } else if (!id.isOpen() && !listBlockingDecisions(id).isEmpty() && mayHaveLostRecords(id)) {
             // Participants must resolve these decisions while the loss is still known.
             throw createBusyException(id);
         }
@@ -372,7 +378,7 @@ public final class TransactionCoordinator {
             throw refuseCommit(id);
         }
         decideTransaction(id, commit, endsEpoch ? createNextEpoch(id) : id.producer);
-        return awaitUpload(id, id.producer);
+        return awaitUpload(id, obtainUsableProducer(id));
     }
 
     /** Aborts the open transaction, and returns the error for its producer. */
@@ -409,10 +415,21 @@ public final class TransactionCoordinator {
         return decision;
     }
 
+    /** Without an unused id, the last epoch is followed by one that only fences; see {@link #obtainUsableProducer}. */
     private ProducerIdentity createNextEpoch(TransactionalId id) {
-        return id.producer.epoch() >= config.maxProducerEpoch()
+        int epoch = id.producer.epoch();
+        return epoch > config.maxProducerEpoch() || (epoch == config.maxProducerEpoch() && producerIds.hasId())
                 ? producerIds.takeIdentity()
-                : new ProducerIdentity(id.producer.producerId(), (short) (id.producer.epoch() + 1));
+                : new ProducerIdentity(id.producer.producerId(), (short) (epoch + 1));
+    }
+
+    /** Returns the identity for a response, or throws a retriable error while it needs a new id and none is available. */
+    private ProducerIdentity obtainUsableProducer(TransactionalId id) {
+        if (id.producer.epoch() > config.maxProducerEpoch()) {
+            id.producer = producerIds.takeIdentity();
+            table.writeId(id);
+        }
+        return id.producer;
     }
 
     private void setDeadline(TransactionalId id, long timeoutMs) {
@@ -427,12 +444,8 @@ public final class TransactionCoordinator {
             table.writeId(id);
             return;
         }
-        try {
-            abortAndFence(id, "it exceeded transaction.timeout.ms=" + id.timeoutMs);
-            metrics.timeouts().increment();
-        } catch (RequestException _) {
-            setDeadline(id, ABORT_RETRY_MS);
-        }
+        abortAndFence(id, "it exceeded transaction.timeout.ms=" + id.timeoutMs);
+        metrics.timeouts().increment();
     }
 
     /** Continues with {@code next} as soon as {@code condition} holds, or fails with a retriable error. */
@@ -496,7 +509,7 @@ public final class TransactionCoordinator {
                     Errors.INVALID_PRODUCER_ID_MAPPING,
                     "transactionalId=%s does not exist, or has expired".formatted(name));
         }
-        if (!id.producer.equals(producer)) {
+        if (!id.producer.equals(producer) || producer.epoch() > config.maxProducerEpoch()) {
             throw createFencedException(id, producer);
         }
         return id;
@@ -510,6 +523,30 @@ public final class TransactionCoordinator {
         }
         return new GroupRecord.Participant(
                 partitionId, partition.remoteLog().findLostEndOffset(), hasRemoteAck(partitionId));
+    }
+
+    /** Returns the pending decisions, except those that await only deleted topics, which may never get a leader again. */
+    private List<TransactionalId.Decision> listBlockingDecisions(TransactionalId id) {
+        return id.decisions.stream()
+                .filter(decision -> decision.pendingParticipants().stream()
+                        .map(participant -> host.getImage().getTopic(participant.topicId()))
+                        .anyMatch(topic -> topic == null || !topic.isDeleted()))
+                .toList();
+    }
+
+    /** A transaction may overlap the markers of one earlier transaction, if participants can distinguish the two by their epochs. */
+    private boolean allowsParticipants(TransactionalId id, List<PartitionId> partitionIds) {
+        if (id.decisions.stream()
+                .anyMatch(decision -> !decision.outcome().endsEpoch()
+                        && partitionIds.stream().anyMatch(decision.pendingParticipants()::contains))) {
+            return false;
+        }
+        if (id.isOpen()) {
+            return true;
+        }
+        List<TransactionalId.Decision> blocking = listBlockingDecisions(id);
+        return blocking.isEmpty()
+                || (blocking.size() == 1 && blocking.getFirst().outcome().endsEpoch());
     }
 
     private boolean isIdle(TransactionalId id) {
@@ -527,7 +564,9 @@ public final class TransactionCoordinator {
 
     /** Returns whether the transaction after {@code outcome} may have begun without a surviving record; see {@link TransactionalId#needsUpload}. */
     private boolean mayHaveLostSuccessor(TransactionalId id, Outcome outcome) {
-        return findOwnLoss(id).includesAcknowledgedRecords(outcome.remoteAck());
+        // A new producer id hides the loss that has caused it.
+        return (id.producer.producerId() != outcome.producer().producerId() && id.lostEndOffset > 0)
+                || findOwnLoss(id).includesAcknowledgedRecords(outcome.remoteAck());
     }
 
     /** Returns whether a participant may have applied a lost commit of the open transaction. */

@@ -120,13 +120,6 @@ final class TransactionalId {
         return participant.remoteAck() && number == 0;
     }
 
-    /** A transaction may overlap the markers of one earlier transaction, if participants can distinguish the two by their epochs. */
-    boolean allowsNextTransaction() {
-        List<Decision> pending = decisions.stream().filter(Decision::isPending).toList();
-        return pending.isEmpty()
-                || (pending.size() == 1 && pending.getFirst().outcome().endsEpoch());
-    }
-
     void addParticipants(List<GroupRecord.Participant> added, boolean hasRemoteAck) {
         added.forEach(participant -> participants.put(participant.partitionId(), participant));
         remoteAck |= hasRemoteAck;

@@ -34,7 +34,7 @@ public sealed interface OperatorRequest<R> {
      * Uploads every committed record of the partitions that the answering broker leads.
      *
      * @param topic restricts the flush to one topic; null selects all topics
-     * @param stopWrites for a full stop: also refuses further writes for a minute, and records that everything is uploaded
+     * @param stopWrites for a full stop: also refuses further writes for 15 s, and records that everything is uploaded
      */
     record Flush(@Nullable String topic, boolean stopWrites, int timeoutMs) implements OperatorRequest<FlushResult> {}
 

@@ -19,7 +19,6 @@ public final class TransactionWorkload {
     static final String TOPIC_NAME = "orders";
 
     private static final Duration MAX_OPEN_DURATION = Duration.ofSeconds(40);
-    private static final Duration WRITE_STOP_DURATION = Duration.ofMinutes(1);
 
     private final SimulatedCluster cluster;
     private final Simulation simulation;
@@ -32,7 +31,6 @@ public final class TransactionWorkload {
     private boolean producing;
     private int activeClientCount;
     private int splitCount;
-    private long writeStopEndNanos;
 
     /** Creates the topic with {@code settings}. With {@code remote.ack.enable}, a partial transaction is a violation even after a lost tail. */
     public TransactionWorkload(
@@ -82,13 +80,6 @@ public final class TransactionWorkload {
         liveConsumers.forEach(consumer -> consumer.setRunning(!split));
     }
 
-    /** A partition that is flushed for a full stop refuses markers too, because its disks may be erased afterwards. */
-    void recordWriteStop(PartitionId partitionId) {
-        if (partitions.contains(partitionId) || partitionId.equals(offsetsPartition)) {
-            writeStopEndNanos = simulation.getNowNanos() + WRITE_STOP_DURATION.toNanos();
-        }
-    }
-
     /** Runs until a transaction that begins after this call has written to every partition. */
     public void awaitWrites() {
         TransactionalClient client = createClient(true);
@@ -116,7 +107,7 @@ public final class TransactionWorkload {
     }
 
     private void readToEnd(CommittedConsumer consumer) {
-        consumer.readToEnd(MAX_OPEN_DURATION.plusNanos(Math.max(0, writeStopEndNanos - simulation.getNowNanos())));
+        consumer.readToEnd(MAX_OPEN_DURATION);
     }
 
     private List<CommittedConsumer> createConsumers(Map<TransactionHistory.Position, Long> visibleRecords) {

@@ -184,13 +184,6 @@ public final class Workload {
         }
     }
 
-    /** Called when a leader begins to refuse the writes of {@code partitionId} for a full stop. */
-    public void recordWriteStop(PartitionId partitionId) {
-        if (transactions != null) {
-            transactions.recordWriteStop(partitionId);
-        }
-    }
-
     /** Writes once more, reads the whole history, and uploads everything. */
     public void checkHistory() {
         for (PartitionId partitionId : partitions) {

@@ -185,13 +185,8 @@ public final class FaultInjector {
             case HOLD -> runAfterDeletion(deletionChanges::createHold, partitionId);
             case DELETE_RECORDS -> adminChanges.deleteRecords();
             case FLUSH ->
-                cluster.callLeader(partitionId, service -> {
-                    boolean stopWrites = random.nextInt(3) == 0;
-                    if (stopWrites) {
-                        workload.recordWriteStop(partitionId);
-                    }
-                    return service.flushPartition(partitionId, stopWrites, 2_000);
-                });
+                cluster.callLeader(
+                        partitionId, service -> service.flushPartition(partitionId, random.nextInt(3) == 0, 2_000));
         }
     }
 

@@ -4,6 +4,7 @@ import static io.tierlog.simulatedio.ExpectedFailures.assertPromise;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tierlog.common.PartitionId;
+import io.tierlog.metadata.rpc.ControllerRequest;
 import io.tierlog.simulatedio.ExpectedFailure;
 import io.tierlog.simulation.client.ScriptedTransactions;
 import io.tierlog.simulation.client.TransactionHistory.Transaction;
@@ -178,7 +179,6 @@ class TransactionIssuesTest extends KnownIssueFixture {
     }
 
     @Test
-    @ExpectedFailure("The flush of a full stop that does not follow blocks markers for a minute")
     void abortsAtTheTimeoutAfterAnAbandonedFullStop() {
         PartitionId orders = createTopic("orders", LAST_BROKERS, Map.of());
         producer = transactions.startProducer(true, SHORT_TIMEOUT);
@@ -187,7 +187,7 @@ class TransactionIssuesTest extends KnownIssueFixture {
         runForSeconds(45);
 
         Map<?, Long> firstOpenOffsets = cluster.awaitLeaderCall(orders, service -> service.listProducers(orders, 10));
-        assertPromise(() -> assertThat(firstOpenOffsets).doesNotContainValue(0L));
+        assertThat(firstOpenOffsets).doesNotContainValue(0L);
     }
 
     @Test
@@ -309,6 +309,33 @@ class TransactionIssuesTest extends KnownIssueFixture {
         assertThat(transactions.isVisible(committed, orders)).isFalse();
         assertThat(getNode(1).getEnvironment().metrics().getValue("transaction_outcomes_lost_total"))
                 .isEqualTo(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void continuesWhileAMarkerForADeletedTopicIsPending(boolean usesKip890) {
+        PartitionId orders = createTopic("orders", FIRST_BROKERS, LOCAL_ACK);
+        PartitionId retired = createTopic("retired", LAST_BROKERS, LOCAL_ACK);
+        producer = transactions.startProducer(usesKip890, LONG_TIMEOUT);
+        Transaction first = writeTransaction(orders, retired);
+        killBrokers(LAST_BROKERS);
+        assertThat(commitTransaction(first)).isTrue();
+        runForSeconds(5);
+        sendToController(new ControllerRequest.DeleteTopic(retired.topicId()));
+
+        assertThat(awaitResult(
+                        producer.initProducer((int) LONG_TIMEOUT.toMillis()).thenApply(_ -> true)))
+                .isPresent();
+        for (int index = 0; index < 3; index++) {
+            assertThat(commitTransaction(writeTransaction(orders))).isTrue();
+        }
+
+        startBrokers(LAST_BROKERS);
+        cluster.waitUntilHealthy();
+        runForSeconds(10);
+        assertThat(cluster.getPartition(retired).state().hasWritableLeader()).isTrue();
+        sendToController(new ControllerRequest.UndeleteTopic(retired.topicId(), "retired"));
+        assertThat(transactions.isVisible(first, retired)).isTrue();
     }
 
     private Map<?, Long> listFirstOpenOffsets(PartitionId partitionId) {
