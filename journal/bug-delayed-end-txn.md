@@ -9,11 +9,9 @@ first copy then arrived. One of two records of an aborted transaction was visibl
 TxnOffsetCommit likewise joined the next transaction, a delayed AddPartitionsToTxn opened one, and a delayed InitProducerId fenced its own sender.
 
 **Fix.** All of these are ordered by the accept time of their connection, like [offset commits](bug-delayed-offset-commit.md). A request on an
-older connection than the previous one gets a retriable error. A producer has only one such request in flight, so an abandoned connection
-never sends a second one; a retry on the same connection is therefore accepted. A new coordinator treats all earlier connections as older, for the
+older connection than the previous one closes that connection ([a retriable error was not enough](bug-pipelined-request-passes-for-retry.md)). A new coordinator treats all earlier connections as older, for the
 transactions that are open at its load.
 
 **Test.** `DelayedRequestTest.keepsRequestsOfEarlierTransactionOutOfCurrentOne` and `ConnectionOrderTest`.
 
-**Cost.** After a change of coordinator, a producer that already had a connection to the new one repeats one request. A client that does
-not retry `CONCURRENT_TRANSACTIONS` for EndTxn reports an error to its application then.
+**Cost.** After a change of coordinator, a producer that already had a connection to the new one reconnects once.

@@ -35,16 +35,28 @@ class ConnectionOrderTest {
     }
 
     @Test
-    void acceptsOnlyRetriedEndOnConnectionThatPrecedesLoad() {
+    void refusesEveryEndOnConnectionThatPrecedesLoad() {
         FakeProducer producer = new FakeProducer(broker, "writer").stageOffset("billing", 5);
         broker.failOver();
         producer.usesKip890 = false;
         broker.fixedConnectionNanos = oldConnectionNanos;
-        assertThat(broker.awaitRefusal(producer.sendEnd(false))).isEqualTo(Errors.CONCURRENT_TRANSACTIONS);
-        broker.fixedConnectionNanos = oldConnectionNanos + 1;
-        assertThat(broker.awaitRefusal(producer.sendEnd(true))).isEqualTo(Errors.CONCURRENT_TRANSACTIONS);
+
+        for (int attempt = 0; attempt < 2; attempt++) {
+            assertThat(broker.awaitRefusal(producer.sendEnd(false))).isEqualTo(Errors.NETWORK_EXCEPTION);
+        }
+
+        broker.fixedConnectionNanos = null;
         producer.endTransaction(true);
         broker.runFor(1000);
         assertThat(broker.await(broker.fetchOffset("billing"))).isEqualTo(5);
+    }
+
+    @Test
+    void refusesDelayedTransactionalOffsetOfAnotherPartition() {
+        broker.runFor(1);
+        FakeProducer producer = new FakeProducer(broker, "writer").stageOffset("billing", 5);
+        broker.fixedConnectionNanos = oldConnectionNanos;
+
+        assertThat(broker.awaitRefusal(producer.sendOffset("billing", 1, 500))).isEqualTo(Errors.NETWORK_EXCEPTION);
     }
 }

@@ -14,7 +14,6 @@ import io.tierlog.metadata.access.Requester;
 import io.tierlog.server.api.Failures;
 import io.tierlog.server.api.RequestContext;
 import io.tierlog.server.group.ForwardedRequest;
-import io.tierlog.server.group.OffsetHandlers;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.concurrent.CompletableFuture;
@@ -102,7 +101,7 @@ final class ForwardedRequests {
         return current.apiTable()
                 .handleRequest(new RequestContext(header, null, permissions, loop, connectionNanos), request)
                 .handleAsync(
-                        (response, failure) -> OffsetHandlers.requiresNewConnection(failure)
+                        (response, failure) -> RequestContext.requiresNewConnection(failure)
                                 ? ByteBuffer.allocate(0)
                                 : MessageUtil.toByteBufferAccessor(
                                                 failure == null

@@ -106,6 +106,11 @@ public final class ConsumeCommand extends ClientCommand {
             consumer.assign(partitions);
             OffsetLookup lookup = new OffsetLookup(admin, createOperatorClient());
             Map<TopicPartition, Long> endOffsets = lookup.listReadableEnds(partitions, this::printMessage);
+            if (!follow && lookup.isReader()) {
+                // A reader passes a transaction only after the upload of its marker, which may take until the next
+                // segment.
+                endOffsets.putAll(consumer.endOffsets(partitions));
+            }
             Map<TopicPartition, Long> startOffsets = position.resolveOffsets(lookup, endOffsets);
             skipToTimestamp(consumer, position, startOffsets, endOffsets);
             if (follow) {

@@ -24,7 +24,10 @@ import org.apache.kafka.common.TopicPartitionInfo;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.message.ListOffsetsRequestData;
+import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.ApiVersionsRequest;
+import org.apache.kafka.common.requests.ApiVersionsResponse;
 import org.apache.kafka.common.requests.FetchRequest;
 import org.apache.kafka.common.requests.FetchResponse;
 import org.apache.kafka.common.requests.ListOffsetsRequest;
@@ -36,6 +39,7 @@ import org.apache.kafka.common.requests.ListOffsetsResponse;
  */
 final class OffsetLookup {
     private static final short LIST_OFFSETS_VERSION = 7;
+    private static final short API_VERSIONS_VERSION = 3;
     private static final short FETCH_VERSION = 12;
 
     private final Admin admin;
@@ -80,6 +84,14 @@ final class OffsetLookup {
         endOffsets.putAll(
                 PartitionOffsets.listOffsets(admin, listMissing(partitions, endOffsets), OffsetSpec.latest()));
         return endOffsets;
+    }
+
+    /** Returns whether the bootstrap server is a reader, which offers no transaction requests. */
+    boolean isReader() throws IOException {
+        var response = (ApiVersionsResponse) client.sendKafkaRequest(
+                Endpoint.parse(client.findResponsiveServer()),
+                new ApiVersionsRequest.Builder().build(API_VERSIONS_VERSION));
+        return response.apiVersion(ApiKeys.END_TXN.id) == null;
     }
 
     private static List<TopicPartition> listMissing(

@@ -124,39 +124,31 @@ public final class CommitConnections {
         // An entry is evicted before those of later commits.
         boolean mayBeDelayed =
                 (existing == null && key.connectionNanos() < minConnectionNanos) || hasNewerConnection(key, offsets);
-        if (mayBeDelayed && key.kind() == RequestKind.COMMIT) {
+        if (mayBeDelayed) {
             throw createRefusal(Errors.NETWORK_EXCEPTION, key.groupId());
         }
-        admitUnlessDelayed(key, mayBeDelayed, offsets, Errors.CONCURRENT_TRANSACTIONS);
+        storeEntry(key, existing == null ? new Entry() : existing, offsets);
     }
 
     /** Records the connection of a deletion of offsets or of a group, or throws if its sender may have repeated it on a newer one. */
     void admitDeletion(String groupId, CommitSender sender) {
         Key key = new Key(groupId, sender.name(), RequestKind.DELETION, sender.connectionNanos());
-        admitUnlessDelayed(
-                key,
-                !listEntriesAfter(key, key.connectionNanos()).isEmpty(),
-                List.of(),
-                Errors.COORDINATOR_LOAD_IN_PROGRESS);
-    }
-
-    private void admitUnlessDelayed(Key key, boolean mayBeDelayed, List<CommittedOffset> offsets, Errors error) {
         Entry entry = Objects.requireNonNullElseGet(entries.get(key), Entry::new);
-        // A producer or an administrator has one such request in flight, so its retry proves that it still uses the
-        // connection.
-        entry.awaitsRetry = mayBeDelayed && !entry.awaitsRetry;
-        storeEntry(key, entry, offsets);
+        // A client has one deletion of a group in flight, so its retry proves that it still uses the connection.
+        entry.awaitsRetry = !entry.awaitsRetry
+                && !listEntriesAfter(key, key.connectionNanos()).isEmpty();
+        storeEntry(key, entry, List.of());
         if (entry.awaitsRetry) {
-            throw createRefusal(error, key.groupId());
+            throw createRefusal(Errors.COORDINATOR_LOAD_IN_PROGRESS, groupId);
         }
-        if (key.kind() != RequestKind.COMMIT) {
-            listEntriesAfter(key, Long.MIN_VALUE).forEach(other -> other.awaitsRetry = false);
-        }
+        listEntriesAfter(key, Long.MIN_VALUE).forEach(other -> other.awaitsRetry = false);
     }
 
+    /** A transactional id identifies its sender, while unrelated clients share a client id. */
     private boolean hasNewerConnection(Key key, List<CommittedOffset> offsets) {
         return listEntriesAfter(key, key.connectionNanos()).stream()
-                .anyMatch(newer -> offsets.stream().anyMatch(newer::containsPartition));
+                .anyMatch(newer -> key.kind() == RequestKind.TRANSACTIONAL_COMMIT
+                        || offsets.stream().anyMatch(newer::containsPartition));
     }
 
     /** Returns the entries of the sender of {@code key} whose connections are newer than {@code connectionNanos}. */

@@ -9,23 +9,20 @@ import org.apache.kafka.common.protocol.Errors;
  */
 final class ProducerConnection {
     private long minConnectionNanos = Long.MIN_VALUE;
-    private long refusedConnectionNanos = Long.MIN_VALUE;
 
     /** Treats the connections that were accepted before {@code connectionNanos} as possibly abandoned. */
     void setConnection(long connectionNanos) {
         minConnectionNanos = connectionNanos;
-        refusedConnectionNanos = Long.MIN_VALUE;
     }
 
     /**
-     * Throws a retriable error for the first request of a possibly abandoned connection. A producer has one request in flight, so
-     * a second one proves that it still uses the connection.
+     * Throws NETWORK_EXCEPTION for a possibly abandoned connection, which the caller must close: clients pipeline their requests,
+     * so only a new connection proves that one is current.
      */
     void admitRequest(String transactionalId, long connectionNanos) {
-        if (connectionNanos < minConnectionNanos && connectionNanos != refusedConnectionNanos) {
-            refusedConnectionNanos = connectionNanos;
+        if (connectionNanos < minConnectionNanos) {
             throw new RequestException(
-                    Errors.CONCURRENT_TRANSACTIONS,
+                    Errors.NETWORK_EXCEPTION,
                     "transactionalId=%s may have sent later requests on a newer connection".formatted(transactionalId));
         }
         setConnection(connectionNanos);

@@ -1,12 +1,16 @@
 package io.tierlog.server.api;
 
 import io.tierlog.common.Endpoint;
+import io.tierlog.common.RequestException;
 import io.tierlog.common.io.EventLoop;
+import io.tierlog.common.io.Futures;
 import io.tierlog.metadata.BrokerRegistration;
 import io.tierlog.metadata.access.Permissions;
 import io.tierlog.metadata.access.Requester;
 import io.tierlog.server.network.ClientConnection;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.RequestHeader;
 import org.jspecify.annotations.Nullable;
 
@@ -39,6 +43,22 @@ public record RequestContext(
     /** Returns the address of {@code broker} for the listener on which the request arrived. */
     public Endpoint selectAddress(BrokerRegistration broker) {
         return broker.selectClientAddress(connection().isExternal());
+    }
+
+    /** Returns whether a request failed because it may have been delayed, so that its client must connect again. */
+    public static boolean requiresNewConnection(@Nullable Throwable failure) {
+        return failure != null
+                && Futures.unwrapCause(failure) instanceof RequestException refusal
+                && refusal.getError() == Errors.NETWORK_EXCEPTION;
+    }
+
+    /** Returns {@code result}, and closes the client's connection first if its failure {@link #requiresNewConnection}. */
+    public <T> CompletableFuture<T> closeIfAbandoned(CompletableFuture<T> result) {
+        return result.whenComplete((_, failure) -> {
+            if (clientConnection != null && requiresNewConnection(failure)) {
+                clientConnection.closeChannel();
+            }
+        });
     }
 
     public Requester getRequester() {

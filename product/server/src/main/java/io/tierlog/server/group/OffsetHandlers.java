@@ -2,7 +2,6 @@ package io.tierlog.server.group;
 
 import io.tierlog.common.KeyedEntries;
 import io.tierlog.common.RequestException;
-import io.tierlog.common.io.Futures;
 import io.tierlog.coordinator.GroupCoordinator;
 import io.tierlog.coordinator.TransactionService;
 import io.tierlog.coordinator.participant.ProducerIdentity;
@@ -38,7 +37,6 @@ import org.apache.kafka.common.requests.OffsetDeleteRequest;
 import org.apache.kafka.common.requests.OffsetFetchRequest;
 import org.apache.kafka.common.requests.OffsetFetchResponse;
 import org.apache.kafka.common.requests.TxnOffsetCommitRequest;
-import org.jspecify.annotations.Nullable;
 
 /** Answers OffsetCommit, OffsetFetch and OffsetDelete. */
 public final class OffsetHandlers {
@@ -58,19 +56,8 @@ public final class OffsetHandlers {
         OffsetCommitRequestData data = request.data();
         GroupCoordinator coordinator = access.accessGroup(context, data.groupId(), AclOperation.READ);
         CommitSender sender = GroupRequests.createSender(context);
-        return commitAllowedTopics(context, data, allowed -> coordinator.commitOffsets(allowed, sender))
-                .whenComplete((_, failure) -> {
-                    if (context.clientConnection() != null && requiresNewConnection(failure)) {
-                        context.connection().closeChannel();
-                    }
-                });
-    }
-
-    /** Returns whether an OffsetCommit failed because it may have been delayed, so that its client must connect again. */
-    public static boolean requiresNewConnection(@Nullable Throwable failure) {
-        return failure != null
-                && Futures.unwrapCause(failure) instanceof RequestException refusal
-                && refusal.getError() == Errors.NETWORK_EXCEPTION;
+        return context.closeIfAbandoned(
+                commitAllowedTopics(context, data, allowed -> coordinator.commitOffsets(allowed, sender)));
     }
 
     /** Answers TxnOffsetCommit. */
@@ -86,7 +73,8 @@ public final class OffsetHandlers {
         return commitAllowedTopics(
                         context,
                         TransactionalCommits.convertRequest(data),
-                        allowed -> transactions.stageOffsets(write, producer, allowed, context.connectionNanos()))
+                        allowed -> context.closeIfAbandoned(
+                                transactions.stageOffsets(write, producer, allowed, context.connectionNanos())))
                 .thenApply(TransactionalCommits::convertResponse)
                 .exceptionally(failure -> {
                     throw TransactionalCommits.translateRefusal(Failures.convertToRefusal(failure));

@@ -1,9 +1,11 @@
 package io.tierlog.server.operator;
 
+import io.tierlog.common.OffsetRange;
 import io.tierlog.common.PartitionId;
 import io.tierlog.common.RequestException;
 import io.tierlog.common.io.Futures;
 import io.tierlog.metadata.MetadataImage;
+import io.tierlog.metadata.rpc.ControllerRequest;
 import io.tierlog.objectstore.ObjectStoreException;
 import io.tierlog.server.api.ShardMetadata;
 import io.tierlog.tiering.tail.StreamEnd;
@@ -36,7 +38,18 @@ public final class VerificationOperations {
             throw new RequestException(Errors.INVALID_REQUEST, "VerifyChain requires the field 'topicId'");
         }
         PartitionId partitionId = new PartitionId(request.topicId(), request.partitionIndex());
-        return verifier.verifyChain(partitionId, request.startOffset(), request.limitOffset(), this::confirmImage);
+        return verifier.verifyChain(partitionId, request.startOffset(), request.limitOffset(), this::confirmImage)
+                .thenCompose(report -> recordDamage(partitionId, report).thenApply(_ -> report));
+    }
+
+    /** This broker may have no replica. The record makes the replicas keep their copies, and the leader repair the object. */
+    private CompletableFuture<Void> recordDamage(PartitionId partitionId, ChainReport report) {
+        return CompletableFuture.allOf(report.damage().stream()
+                .filter(damage ->
+                        damage.kind() == ChainReport.Kind.MISSING || damage.kind() == ChainReport.Kind.CORRUPT)
+                .map(damage -> metadata.callController(new ControllerRequest.ReportObjectCheck(
+                        partitionId, new OffsetRange(damage.startOffset(), damage.endOffset()), true)))
+                .toArray(CompletableFuture<?>[]::new));
     }
 
     CompletableFuture<BucketReport> inspectBucket(OperatorRequest.InspectBucket request) {

@@ -56,7 +56,8 @@ public final class TransactionHandlers {
         InitProducerIdRequestData data = request.data();
         context.getPermissions().requireTransactionalId(data.transactionalId(), AclOperation.WRITE);
         ProducerIdentity expected = new ProducerIdentity(data.producerId(), data.producerEpoch());
-        return translateFencing(
+        return translateRefusal(
+                        context,
                         transactions.initProducer(
                                 data.transactionalId(),
                                 data.transactionTimeoutMs(),
@@ -98,7 +99,8 @@ public final class TransactionHandlers {
     public CompletableFuture<EndTxnResponseData> endTransaction(RequestContext context, EndTxnRequest request) {
         EndTxnRequestData data = request.data();
         context.getPermissions().requireTransactionalId(data.transactionalId(), AclOperation.WRITE);
-        return translateFencing(
+        return translateRefusal(
+                        context,
                         transactions.endTransaction(
                                 data.transactionalId(),
                                 new ProducerIdentity(data.producerId(), data.producerEpoch()),
@@ -159,7 +161,8 @@ public final class TransactionHandlers {
 
     private CompletableFuture<Long> addParticipants(
             RequestContext context, String transactionalId, ProducerIdentity producer, List<PartitionId> partitionIds) {
-        return translateFencing(
+        return translateRefusal(
+                context,
                 transactions.addParticipants(transactionalId, producer, partitionIds, context.connectionNanos()),
                 context.getVersion() >= FIRST_FENCED_VERSION);
     }
@@ -168,8 +171,10 @@ public final class TransactionHandlers {
         return topic != null && indexes.stream().allMatch(index -> ImageQueries.hasPartition(topic, index));
     }
 
-    /** Replaces PRODUCER_FENCED for a request version that does not define it. */
-    private static <T> CompletableFuture<T> translateFencing(CompletableFuture<T> result, boolean definesError) {
+    /** Closes a possibly abandoned connection, and replaces PRODUCER_FENCED for a request version that does not define it. */
+    private static <T> CompletableFuture<T> translateRefusal(
+            RequestContext context, CompletableFuture<T> outcome, boolean definesError) {
+        CompletableFuture<T> result = context.closeIfAbandoned(outcome);
         return definesError
                 ? result
                 : result.exceptionally(failure -> {

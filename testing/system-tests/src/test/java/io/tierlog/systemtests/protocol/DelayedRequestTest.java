@@ -12,7 +12,10 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.FenceProducersOptions;
 import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.common.KafkaFuture;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.message.AddOffsetsToTxnRequestData;
@@ -127,16 +130,11 @@ class DelayedRequestTest {
             assertThat(endTransaction(current, "writer", producer, false)).isEqualTo(Errors.NONE);
             beginTransaction(current, producer, 20);
 
-            assertThat(List.of(
-                            stageOffset(delayedOffset, producer, 10),
-                            endTransaction(delayedEnd, "writer", producer, false),
-                            Errors.forCode(delayedInit
-                                    .<InitProducerIdResponseData>call(init, 4)
-                                    .errorCode())))
-                    .containsExactly(
-                            Errors.COORDINATOR_LOAD_IN_PROGRESS,
-                            Errors.CONCURRENT_TRANSACTIONS,
-                            Errors.CONCURRENT_TRANSACTIONS);
+            // A closed connection also drops the requests that its client has pipelined.
+            assertThatThrownBy(() -> stageOffset(delayedOffset, producer, 10)).isInstanceOf(EOFException.class);
+            assertThatThrownBy(() -> endTransaction(delayedEnd, "writer", producer, false))
+                    .isInstanceOf(EOFException.class);
+            assertThatThrownBy(() -> delayedInit.call(init, 4)).isInstanceOf(EOFException.class);
             assertThat(endTransaction(current, "writer", producer, true)).isEqualTo(Errors.NONE);
             assertThat(fetchStableOffset("billing")).isEqualTo(20);
         }
@@ -171,6 +169,27 @@ class DelayedRequestTest {
                 assertThat(produceRecord(current, "sender", producer, 0)).isEqualTo(Errors.NONE);
 
                 assertThat(produceRecord(abandoned, "sender", producer, 1)).isEqualTo(Errors.NOT_ENOUGH_REPLICAS);
+            }
+        }
+    }
+
+    @Test
+    void fencesABusyProducerFromAnOlderConnection() throws Exception {
+        try (Admin admin = Admin.create(Map.of("bootstrap.servers", CLUSTER.getBootstrapServers()))) {
+            admin.listTransactions().all().get();
+            try (RawConnection connection = openConnection(NodeName.Kind.BROKER)) {
+                InitProducerIdResponseData producer = initProducer(connection, "busy");
+                KafkaFuture<Void> fencing = admin.fenceProducers(
+                                List.of("busy"), new FenceProducersOptions().timeoutMs(20_000))
+                        .all();
+                while (!fencing.isDone()) {
+                    try {
+                        endTransaction(connection, "busy", producer, false);
+                    } catch (IOException closed) {
+                        break;
+                    }
+                }
+                fencing.get();
             }
         }
     }

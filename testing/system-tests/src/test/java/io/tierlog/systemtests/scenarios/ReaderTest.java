@@ -71,6 +71,26 @@ class ReaderTest {
     }
 
     @Test
+    void consumeEndsBeforeATransactionWhoseMarkerIsNotUploaded() throws Exception {
+        TopicPartition partition = createTopic("split", "first");
+        try (var producer = clients.createProducer(Map.of("transactional.id", "split"))) {
+            producer.initTransactions();
+            producer.beginTransaction();
+            producer.send(new ProducerRecord<>(partition.topic(), "second")).get();
+            clients.flushTopic(partition.topic());
+            producer.commitTransaction();
+        }
+        String reader = CLUSTER.getLayout().getReaderServers();
+
+        assertThat(Programs.runTierlog(
+                                "consume", "--topic=split", "--bootstrap-server=" + reader, "--timeout-seconds=20")
+                        .requireSuccess()
+                        .stdout()
+                        .lines())
+                .containsExactly("first");
+    }
+
+    @Test
     @ExpectedFailure("A reader's latest offset is the uploaded end, so Spark and Sarama rewind a position above it")
     void reportsNoLatestOffsetBelowAnEarlierOneOfTheBrokers() throws Exception {
         TopicPartition partition = createTopic("rewound", "first");
