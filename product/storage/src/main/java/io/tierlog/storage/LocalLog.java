@@ -176,6 +176,9 @@ public interface LocalLog {
         return readProducerSnapshot(offset, Integer.MAX_VALUE);
     }
 
+    /** Returns how many batches of the producer state below {@code endOffset} are so recent that clients may still retry them. */
+    int countRecentProducerBatches(long endOffset);
+
     /** Like {@link #readProducerSnapshot(long)}, with the newest {@code maxBatchCount} batches; other producers count as expired. */
     CompletableFuture<byte[]> readProducerSnapshot(long offset, int maxBatchCount);
 

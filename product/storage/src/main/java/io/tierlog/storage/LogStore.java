@@ -1,5 +1,6 @@
 package io.tierlog.storage;
 
+import io.netty.buffer.ByteBuf;
 import io.tierlog.common.PartitionId;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -43,6 +44,9 @@ public interface LogStore {
      * log that has no state for it.
      */
     void setFirstTrackedProducerId(long producerId);
+
+    /** Notes that a validated batch was not appended, so that no later batch of its producer counts as the next one. */
+    void recordRefusedBatch(PartitionId partitionId, ByteBuf batch);
 
     /** Writes a checkpoint of everything appended so far, which shortens the next start-up. */
     CompletableFuture<Void> writeCheckpoint();

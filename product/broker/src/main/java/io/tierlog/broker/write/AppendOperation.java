@@ -161,6 +161,9 @@ public final class AppendOperation implements Runnable, ValidationScheduler.Task
     }
 
     void failAppend(RequestException cause) {
+        if (batch != null) {
+            link.owner().recordRefusal(this);
+        }
         releaseBatch();
         failure = cause;
         link.responses().postTask(this);

@@ -90,6 +90,10 @@ public final class AppendQueue {
         chargedBytes.put(operation.getPartitionId(), ALLOWANCE_BYTES + 1L);
     }
 
+    void recordRefusal(AppendOperation operation) {
+        logStore.recordRefusedBatch(operation.getPartitionId(), operation.getBatch());
+    }
+
     Worker getComparisonWorker() {
         return comparisonWorker;
     }

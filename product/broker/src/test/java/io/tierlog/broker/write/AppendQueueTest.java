@@ -41,6 +41,7 @@ class AppendQueueTest {
                 case "hasAppendCapacity" -> (int) arguments[0] <= freeBytes;
                 case "getAppendLimitBytes" -> 4 * RESERVE_BYTES;
                 case "runWhenSpaceIsFreed" -> spaceWaiters.add((Runnable) arguments[0]);
+                case "recordRefusedBatch" -> null;
                 default -> throw new UnsupportedOperationException(method.getName());
             });
 

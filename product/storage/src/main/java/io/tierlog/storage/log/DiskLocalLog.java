@@ -332,6 +332,11 @@ final class DiskLocalLog implements LocalLog, SegmentAccess.ReadableLog, LogOwne
     }
 
     @Override
+    public int countRecentProducerBatches(long endOffset) {
+        return producers.countRecentBatches(state, endOffset);
+    }
+
+    @Override
     public CompletableFuture<byte[]> readProducerSnapshot(long offset, int maxBatchCount) {
         if (offset < state.getStartOffset() || offset > state.getEndOffset()) {
             return CompletableFuture.failedFuture(new IOException("offset=%d is outside [%d, %d] of partition=%s"

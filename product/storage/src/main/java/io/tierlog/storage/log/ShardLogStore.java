@@ -1,5 +1,6 @@
 package io.tierlog.storage.log;
 
+import io.netty.buffer.ByteBuf;
 import io.tierlog.common.Metrics;
 import io.tierlog.common.PartitionId;
 import io.tierlog.common.io.Disk;
@@ -269,6 +270,11 @@ public final class ShardLogStore implements LogStore, LogOwner, WalWriter.Listen
     @Override
     public void setFirstTrackedProducerId(long producerId) {
         producers.setFirstTrackedId(producerId);
+    }
+
+    @Override
+    public void recordRefusedBatch(PartitionId partitionId, ByteBuf batch) {
+        producers.recordRefusal(partitionId, batch, batch.readerIndex());
     }
 
     @Override

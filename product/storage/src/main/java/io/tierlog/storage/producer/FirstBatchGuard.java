@@ -48,6 +48,17 @@ final class FirstBatchGuard {
                         .formatted(producerId, sequence, cause));
     }
 
+    /** Called when a batch is refused for any reason. A later batch must then arrive twice again, since this one still precedes it. */
+    void recordRefusal(PartitionId partitionId, long producerId, int epoch, int sequence) {
+        candidates.computeIfPresent(
+                new Key(partitionId, producerId),
+                (_, lowest) -> epoch == lowest.epoch()
+                                && sequence != lowest.sequence()
+                                && isEarlier(sequence, lowest.sequence())
+                        ? null
+                        : lowest);
+    }
+
     /** Called when the partition has received the producer's first batch. */
     void removeProducer(PartitionId partitionId, long producerId) {
         if (!candidates.isEmpty()) {

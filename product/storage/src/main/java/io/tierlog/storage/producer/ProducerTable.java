@@ -82,6 +82,12 @@ public final class ProducerTable {
                 .toList();
     }
 
+    /** Returns the number of entries below {@code endOffset} that may have been appended after {@code timeMs}. */
+    int countBatchesSince(long timeMs, long endOffset) {
+        int endEntry = entries.countEntriesBelow(endOffset, entryCount);
+        return endEntry - entries.countEntriesBelow(appendTimes.findEndOffset(timeMs), endEntry);
+    }
+
     long getSizeBytes() {
         return (long) entries.getCapacity() * BatchEntries.ENTRY_BYTES + (long) slots.length * Integer.BYTES;
     }

@@ -148,6 +148,28 @@ public final class ShardProducers {
         return true;
     }
 
+    /** See {@link LogStore#recordRefusedBatch}. */
+    public void recordRefusal(PartitionId partitionId, ByteBuf batch, int index) {
+        int sequence = RecordBatches.getBaseSequence(batch, index);
+        if (sequence >= 0) {
+            firstBatches.recordRefusal(
+                    partitionId,
+                    RecordBatches.getProducerId(batch, index),
+                    RecordBatches.getProducerEpoch(batch, index),
+                    sequence);
+        }
+    }
+
+    /** See {@link LocalLog#countRecentProducerBatches}. */
+    public int countRecentBatches(TableOwner owner, long endOffset) {
+        return owner.getProducers()
+                .countBatchesSince(
+                        clusterTimeMs == ProducerTable.UNKNOWN_TIME
+                                ? clusterTimeMs
+                                : clusterTimeMs - RETRY_PERIOD.toMillis(),
+                        endOffset);
+    }
+
     /** Records a batch with its final offsets. */
     public void addBatch(TableOwner owner, ByteBuf batch, int index) {
         ProducerTable table = owner.getProducers();

@@ -84,7 +84,10 @@ final class SegmentTransfer implements ObjectContent {
         CompletableFuture<SegmentEncoder.Source> source = log.openSegment(segment, endOffset)
                 .thenCombine(
                         repairInputs == null
-                                ? log.readProducerSnapshot(endOffset, computeSnapshotBatchCount(batchBytes))
+                                ? log.readProducerSnapshot(
+                                        endOffset,
+                                        computeSnapshotBatchCount(
+                                                batchBytes, log.countRecentProducerBatches(endOffset)))
                                 : CompletableFuture.completedFuture(repairInputs.producerSnapshot()),
                         (reader, snapshot) -> new SegmentEncoder.Source(
                                 new LocalBatchReader(reader),
@@ -108,10 +111,10 @@ final class SegmentTransfer implements ObjectContent {
 
     /**
      * An object's producer state is read only when every replica is lost, and only recent batches can still be retried then. At
-     * about 10 bytes per batch, the limit keeps it below 3 KB or 2% of the segment, and the copies of all upload slots near 10 MB.
+     * about 10 bytes per batch, older ones fill it up to 3 KB or 2% of the segment, and the copies of all upload slots stay near 10 MB.
      */
-    private static int computeSnapshotBatchCount(long segmentBytes) {
-        return Math.clamp(segmentBytes / 512, 256, 16_384);
+    private static int computeSnapshotBatchCount(long segmentBytes, int recentBatchCount) {
+        return Math.clamp(Math.max(segmentBytes / 512, recentBatchCount), 256, 16_384);
     }
 
     @Override

@@ -4,11 +4,17 @@ import static io.tierlog.simulatedio.ExpectedFailures.assertPromise;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tierlog.common.PartitionId;
+import io.tierlog.common.RequestException;
+import io.tierlog.common.io.Futures;
 import io.tierlog.metadata.rpc.ControllerRequest;
 import io.tierlog.simulatedio.ExpectedFailure;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
+import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -26,7 +32,6 @@ class ProducerStateIssuesTest extends KnownIssueFixture {
     }
 
     @Test
-    @ExpectedFailure("After the loss of every disk, only the newest producers of the last object have state")
     void storesARetryOnceAfterTheLossOfEveryDisk() {
         MemoryRecords batch = createBatch(producerId, 0, "retried");
         assertThat(tryProduceBatch(orders, batch)).isPresent();
@@ -40,8 +45,7 @@ class ProducerStateIssuesTest extends KnownIssueFixture {
 
         Optional<Long> offset = tryProduceBatch(orders, batch);
 
-        assertPromise(
-                () -> assertThat(offset.orElse(0L)).as("offset of the retry").isZero());
+        assertThat(offset.orElse(0L)).as("offset of the retry").isZero();
     }
 
     @Test
@@ -60,8 +64,29 @@ class ProducerStateIssuesTest extends KnownIssueFixture {
     }
 
     @Test
+    void acceptsNoBatchBeforeAFirstOneThatItsLeaderRefusedTwice() {
+        sendToController(new ControllerRequest.DeleteTopic(orders.topicId()));
+        orders = createTopic("orders", FIRST_BROKERS, Map.of());
+        MemoryRecords first = createBatch(producerId, 10, "first");
+        MemoryRecords second = createBatch(producerId, 11, "second");
+
+        assertThat(sendTwiceAfterRefusal(first, second)).containsOnly(Errors.LEADER_NOT_AVAILABLE);
+
+        assertThat(tryProduceBatch(orders, first)).contains(0L);
+        assertThat(tryProduceBatch(orders, second)).contains(1L);
+    }
+
+    @Test
+    void reportsNoSequenceGapWhileTheMissingBatchIsRefused() {
+        assertThat(tryProduceBatch(orders, createBatch(producerId, 0, "first"))).contains(0L);
+
+        assertThat(sendTwiceAfterRefusal(createBatch(producerId, 1, "second"), createBatch(producerId, 2, "third")))
+                .containsOnly(Errors.LEADER_NOT_AVAILABLE);
+    }
+
+    @Test
     @ExpectedFailure(
-            "The second attempt of a later batch is accepted while the first batch has not reached the sequence check")
+            "The second attempt of a later batch is accepted if only another broker has received the first batch")
     void acceptsNoBatchBeforeAFirstOneThatWasRefusedTwice() {
         sendToController(new ControllerRequest.DeleteTopic(orders.topicId()));
         orders = createTopic("orders", FIRST_BROKERS, Map.of());
@@ -113,6 +138,35 @@ class ProducerStateIssuesTest extends KnownIssueFixture {
         Optional<Long> offset = tryProduceBatch(orders, createBatch(producerId, 0, "other"));
 
         assertPromise(() -> assertThat(offset).isNotEqualTo(Optional.of(0L)));
+    }
+
+    /** Returns the errors of {@code later} in two attempts, in which the ISR regains its minimum size between both batches. */
+    private List<Errors> sendTwiceAfterRefusal(MemoryRecords earlier, MemoryRecords later) {
+        killBrokers(List.of(3));
+        List<Errors> errors = new ArrayList<>();
+        for (int attempt = 0; attempt < 2; attempt++) {
+            setMinIsrSize(3);
+            assertThat(sendForError(earlier)).isEqualTo(Errors.NOT_ENOUGH_REPLICAS);
+            setMinIsrSize(2);
+            errors.add(sendForError(later));
+        }
+        return errors;
+    }
+
+    private void setMinIsrSize(int size) {
+        sendToController(new ControllerRequest.AlterTopicSettings(
+                orders.topicId(),
+                new TreeMap<>(Map.of("min.insync.replicas", Integer.toString(size))),
+                List.of(),
+                false,
+                false));
+        runForSeconds(2);
+    }
+
+    private Errors sendForError(MemoryRecords batch) {
+        return simulation.await(sendBatch(cluster.connectToLeader(orders), orders, batch, true)
+                .handle((_, failure) ->
+                        failure == null ? Errors.NONE : ((RequestException) Futures.unwrapCause(failure)).getError()));
     }
 
     private void purgeFirstRecord() {
