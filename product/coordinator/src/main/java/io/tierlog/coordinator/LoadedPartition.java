@@ -116,7 +116,7 @@ final class LoadedPartition {
                         groupId));
         StateLog log = new StateLog(channel, writer, confirmer);
         TransactionTable transactionalIds = new TransactionTable(log, budget, clock);
-        this.stagedOffsets = new StagedOffsets(table, log, budget, imageSupplier);
+        this.stagedOffsets = new StagedOffsets(table, log, budget, imageSupplier, this::getTransactionNumber);
         this.commitConnections =
                 new CommitConnections(clock, budget, config.maxBrokerStateBytes() / COMMIT_CONNECTIONS_BUDGET_DIVISOR);
         this.groups = new LoadedGroups(
@@ -234,6 +234,10 @@ final class LoadedPartition {
                         stagedOffsets.listStateWriters())
                 .flatMap(List::stream)
                 .toList();
+    }
+
+    private long getTransactionNumber(long producerId) {
+        return groups.participant().getNumber(producerId);
     }
 
     private void onEntryCommitted() {

@@ -88,6 +88,7 @@ public final class TransactionService {
         return coordinator.submitRequest(request.target(), createOperation(groups -> switch (request) {
             case TransactionRequest.Enlist enlist -> groups.transactions().enlistParticipant(enlist);
             case TransactionRequest.Resolve resolve -> groups.transactions().resolveTransaction(resolve);
+            case TransactionRequest.Identify identify -> groups.transactions().identifyTransaction(identify);
             case TransactionRequest.Complete complete -> groups.participant().completeTransaction(complete.outcome());
             case TransactionRequest.Persist persist -> groups.participant().persistTransaction(persist);
         }));

@@ -42,7 +42,13 @@ class TransactionEndTest {
         PartitionId partitionId =
                 OffsetsTopic.findPartition(broker.getImage().getTopic(Topic.OFFSETS_TOPIC_NAME), "billing");
         broker.await(broker.sendRequest(new TransactionRequest.Resolve(
-                partitionId, partitionId, producer.identity, 0, TransactionRequest.Cause.OPERATOR_ABORT, Loss.NONE)));
+                partitionId,
+                partitionId,
+                producer.identity,
+                0,
+                TransactionRequest.Cause.OPERATOR_ABORT,
+                Loss.NONE,
+                null)));
         assertProducerIsFenced();
     }
 
@@ -69,6 +75,25 @@ class TransactionEndTest {
 
         assertThat(abort).isDone();
         assertPromise(() -> assertThat(abort).isCompletedExceptionally());
+    }
+
+    @Test
+    void commitsTheOffsetsOfAPendingDecisionAfterARecoveryThatLosesNoRecord() {
+        producer.usesKip890 = false;
+        for (long offset = 1; offset <= 2; offset++) {
+            producer.addOffsetsPartition().stageOffset("billing", offset);
+            broker.runFor(1000);
+            if (offset == 2) {
+                broker.blockedMarkerProducerIds.add(producer.identity.producerId());
+            }
+            producer.endTransaction(true);
+        }
+        broker.uploadLog();
+        broker.recoverFromBucket();
+        broker.blockedMarkerProducerIds.clear();
+        broker.runFor(10_000);
+
+        assertThat(broker.await(broker.fetchOffset("billing"))).isEqualTo(2);
     }
 
     private void assertProducerIsFenced() {

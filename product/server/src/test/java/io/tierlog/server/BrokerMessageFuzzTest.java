@@ -12,6 +12,7 @@ import io.tierlog.common.format.BatchBlock;
 import io.tierlog.common.format.Checksums;
 import io.tierlog.common.format.Decoder;
 import io.tierlog.common.format.ZstdCodec;
+import io.tierlog.coordinator.participant.FirstWrite;
 import io.tierlog.coordinator.participant.Loss;
 import io.tierlog.coordinator.participant.Outcome;
 import io.tierlog.coordinator.participant.ProducerIdentity;
@@ -37,7 +38,14 @@ class BrokerMessageFuzzTest {
     private static final List<TransactionRequest> REQUESTS = List.of(
             new TransactionRequest.Enlist(PARTITION, PARTITION, PRODUCER, new TransactionalWrite("billing", true)),
             new TransactionRequest.Resolve(
-                    PARTITION, PARTITION, PRODUCER, 5, TransactionRequest.Cause.ROUTINE, Loss.TAIL),
+                    PARTITION,
+                    PARTITION,
+                    PRODUCER,
+                    5,
+                    TransactionRequest.Cause.ROUTINE,
+                    Loss.TAIL,
+                    new FirstWrite(2, 40)),
+            new TransactionRequest.Identify(PARTITION, PARTITION, PRODUCER, 5, new FirstWrite(2, 40)),
             new TransactionRequest.Complete(PARTITION, OUTCOME),
             new TransactionRequest.Persist(PARTITION, PRODUCER, 7, true, false));
 

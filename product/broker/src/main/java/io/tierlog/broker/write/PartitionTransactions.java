@@ -1,6 +1,7 @@
 package io.tierlog.broker.write;
 
 import io.netty.buffer.ByteBuf;
+import io.tierlog.broker.partition.ClientEpochs;
 import io.tierlog.broker.partition.ServedPartition;
 import io.tierlog.broker.transaction.TransactionRouter;
 import io.tierlog.common.RequestException;
@@ -9,6 +10,7 @@ import io.tierlog.common.io.Clock;
 import io.tierlog.common.io.EventLoop;
 import io.tierlog.common.transaction.OpenTransaction;
 import io.tierlog.common.transaction.TransactionMarkers;
+import io.tierlog.coordinator.participant.FirstWrite;
 import io.tierlog.coordinator.participant.Loss;
 import io.tierlog.coordinator.participant.Outcome;
 import io.tierlog.coordinator.participant.ProducerIdentity;
@@ -170,6 +172,18 @@ public final class PartitionTransactions implements TransactionParticipant.Log {
     @Override
     public Loss findLossAfterFirstWrite(long producerId) {
         return Loss.findLossAbove(getRemoteLog(), getFirstOffset(producerId));
+    }
+
+    @Override
+    public @Nullable FirstWrite findFirstWrite(long producerId) {
+        long offset = getFirstOffset(producerId);
+        int epoch = ClientEpochs.findEpochOfOffset(partition.getRecords(), offset);
+        return epoch < 0 ? null : new FirstWrite(epoch, offset);
+    }
+
+    @Override
+    public long findNumber(long producerId) {
+        return TransactionRequest.UNKNOWN_NUMBER;
     }
 
     @Override

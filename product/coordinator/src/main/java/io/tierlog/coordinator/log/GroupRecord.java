@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.tierlog.common.PartitionId;
 import io.tierlog.common.format.AddedField;
+import io.tierlog.coordinator.participant.FirstWrite;
 import io.tierlog.coordinator.participant.Outcome;
 import io.tierlog.coordinator.participant.ProducerIdentity;
 import java.util.List;
@@ -106,13 +107,19 @@ public sealed interface GroupRecord {
      *
      * @param lostEndOffset the end of its last lost tail when it was added
      * @param remoteAck whether it had {@code remote.ack.enable} then, so that all writes of the transaction to it wait for the bucket
+     * @param firstWrite null until it has reported one
      */
     record Participant(
             PartitionId partitionId,
             long lostEndOffset,
-            @AddedField boolean remoteAck) {}
+            @AddedField boolean remoteAck,
+            @AddedField @Nullable FirstWrite firstWrite) {}
 
-    record TransactionDecision(Outcome outcome, List<PartitionId> pendingParticipants) {}
+    /** {@code identifiedParticipants} are the pending ones that have a {@link Participant#firstWrite}. */
+    record TransactionDecision(
+            Outcome outcome,
+            List<PartitionId> pendingParticipants,
+            @AddedField List<Participant> identifiedParticipants) {}
 
     record TransactionChanged(
             String transactionalId,
@@ -137,13 +144,15 @@ public sealed interface GroupRecord {
      * All offsets that an open transaction has for one group.
      *
      * @param sequenceNumbers for each offset, its order among those of all open transactions; empty before version 3
+     * @param number the {@link Outcome#number} of the transaction; null before version 3
      */
     record OffsetsStaged(
             String groupId,
             ProducerIdentity producer,
             long lostEndOffset,
             List<CommittedOffset> offsets,
-            @AddedField List<Long> sequenceNumbers)
+            @AddedField List<Long> sequenceNumbers,
+            @AddedField @Nullable Long number)
             implements StagingRecord {}
 
     record StagedOffsetsRemoved(long producerId) implements StagingRecord {}

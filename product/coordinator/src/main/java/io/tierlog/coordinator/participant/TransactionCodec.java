@@ -29,6 +29,16 @@ public final class TransactionCodec {
                         .writeLong(resolve.number())
                         .writeByte(resolve.cause().ordinal())
                         .writeByte(resolve.loss().ordinal());
+                FirstWrite firstWrite = resolve.firstWrite();
+                output.writeBoolean(firstWrite != null);
+                if (firstWrite != null) {
+                    writeFirstWrite(output, firstWrite);
+                }
+            }
+            case TransactionRequest.Identify identify -> {
+                IdCodec.writePartitionId(output.writeByte(5), identify.participant());
+                writeFirstWrite(
+                        writeProducer(output, identify.producer()).writeLong(identify.number()), identify.firstWrite());
             }
             case TransactionRequest.Complete complete -> writeOutcome(output.writeByte(3), complete.outcome());
             case TransactionRequest.Persist persist ->
@@ -53,11 +63,19 @@ public final class TransactionCodec {
                         readProducer(input),
                         input.readLong(),
                         TransactionRequest.Cause.values()[input.readByte()],
-                        Loss.values()[input.readByte()]);
+                        Loss.values()[input.readByte()],
+                        input.readBoolean() ? readFirstWrite(input) : null);
             case 3 -> new TransactionRequest.Complete(target, readOutcome(input));
             case 4 ->
                 new TransactionRequest.Persist(
                         target, readProducer(input), input.readLong(), input.readBoolean(), input.readBoolean());
+            case 5 ->
+                new TransactionRequest.Identify(
+                        target,
+                        IdCodec.readPartitionId(input),
+                        readProducer(input),
+                        input.readLong(),
+                        readFirstWrite(input));
             default -> throw new CorruptDataException("A transaction request has an unknown type=" + type);
         };
     }
@@ -96,6 +114,14 @@ public final class TransactionCodec {
         } catch (RequestException e) {
             throw new CorruptDataException("A transaction request is invalid: " + e.getMessage());
         }
+    }
+
+    private static void writeFirstWrite(ByteBuf output, FirstWrite firstWrite) {
+        output.writeInt(firstWrite.leaderEpoch()).writeLong(firstWrite.offset());
+    }
+
+    private static FirstWrite readFirstWrite(ByteBuf input) {
+        return new FirstWrite(input.readInt(), input.readLong());
     }
 
     private static void writeOutcome(ByteBuf output, Outcome outcome) {

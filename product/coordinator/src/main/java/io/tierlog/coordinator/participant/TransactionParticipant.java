@@ -43,6 +43,13 @@ public final class TransactionParticipant {
         /** Returns the loss that follows the first write of an open transaction. */
         Loss findLossAfterFirstWrite(long producerId);
 
+        /** Returns where an open transaction begins, or null if the log stores its number instead. */
+        @Nullable
+        FirstWrite findFirstWrite(long producerId);
+
+        /** Returns the number of an open transaction, or {@link TransactionRequest#UNKNOWN_NUMBER} if the log does not store it. */
+        long findNumber(long producerId);
+
         RemoteLog getRemoteLog();
 
         /** Completes when the leader epoch is proven to have been current after this call. */
@@ -126,6 +133,11 @@ public final class TransactionParticipant {
                         "%s has sent later batches on a newer connection".formatted(producer));
             }
             session.connectionNanos = write.connectionNanos();
+            if (!write.addsParticipant()
+                    && !session.remoteAck
+                    && log.findOpenTransaction(producer.producerId()) == null) {
+                loop.execute(() -> reportFirstWrite(session));
+            }
             return true;
         }
         ProducerIdentity open = log.findOpenTransaction(producer.producerId());
@@ -143,6 +155,11 @@ public final class TransactionParticipant {
     public boolean hasRemoteAck(long producerId) {
         Session session = sessions.get(producerId);
         return session != null && session.remoteAck;
+    }
+
+    /** Returns the number of the transaction whose write {@link #admitWrite} has just admitted. */
+    public long getNumber(long producerId) {
+        return Objects.requireNonNull(sessions.get(producerId)).number;
     }
 
     /** Handles {@link TransactionRequest.Persist}. */
@@ -248,6 +265,19 @@ public final class TransactionParticipant {
         sessions.remove(outcome.producer().producerId());
         takeWaiters(session).forEach(waiter -> waiter.retry().run());
         return acknowledgement;
+    }
+
+    /** Nothing waits for the response. If the request fails, the next {@link TransactionRequest.Resolve} has the position. */
+    private void reportFirstWrite(Session session) {
+        ProducerIdentity producer = session.producer;
+        FirstWrite firstWrite = session.equals(sessions.get(producer.producerId()))
+                        && producer.equals(log.findOpenTransaction(producer.producerId()))
+                ? log.findFirstWrite(producer.producerId())
+                : null;
+        if (firstWrite != null) {
+            var _ = sender.sendRequest(new TransactionRequest.Identify(
+                    findCoordinator(producer), partitionId, producer, session.number, firstWrite));
+        }
     }
 
     private void awaitResponse(ProducerIdentity producer, Session session, Waiter waiter) {
@@ -358,9 +388,12 @@ public final class TransactionParticipant {
                 findCoordinator(open),
                 partitionId,
                 open,
-                session.number,
+                session.number == TransactionRequest.UNKNOWN_NUMBER
+                        ? log.findNumber(open.producerId())
+                        : session.number,
                 cause,
-                log.findLossAfterFirstWrite(open.producerId()));
+                log.findLossAfterFirstWrite(open.producerId()),
+                log.findFirstWrite(open.producerId()));
     }
 
     private PartitionId findCoordinator(ProducerIdentity producer) {

@@ -46,7 +46,18 @@ public sealed interface TransactionRequest {
 
     /** Asks the coordinator for the state of a transaction that is open in {@code participant}; {@code loss} follows its first write. */
     record Resolve(
-            PartitionId target, PartitionId participant, ProducerIdentity producer, long number, Cause cause, Loss loss)
+            PartitionId target,
+            PartitionId participant,
+            ProducerIdentity producer,
+            long number,
+            Cause cause,
+            Loss loss,
+            @Nullable FirstWrite firstWrite)
+            implements TransactionRequest {}
+
+    /** Tells the coordinator where the open transaction begins in {@code participant}, so that its decision applies after a lost tail. */
+    record Identify(
+            PartitionId target, PartitionId participant, ProducerIdentity producer, long number, FirstWrite firstWrite)
             implements TransactionRequest {}
 
     /** Makes a participant apply {@code outcome}. The response proves that its marker is committed. */

@@ -5,10 +5,12 @@ import io.tierlog.coordinator.log.GroupRecord;
 import io.tierlog.coordinator.log.GroupRecord.CommittedOffset;
 import io.tierlog.coordinator.log.StateLog;
 import io.tierlog.coordinator.membership.StateBudget;
+import io.tierlog.coordinator.participant.FirstWrite;
 import io.tierlog.coordinator.participant.Loss;
 import io.tierlog.coordinator.participant.Outcome;
 import io.tierlog.coordinator.participant.ProducerIdentity;
 import io.tierlog.coordinator.participant.TransactionParticipant;
+import io.tierlog.coordinator.participant.TransactionRequest;
 import io.tierlog.metadata.MetadataImage;
 import io.tierlog.metadata.RemoteLog;
 import java.util.Collection;
@@ -23,6 +25,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntSupplier;
+import java.util.function.LongUnaryOperator;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
@@ -46,6 +49,9 @@ public final class StagedOffsets implements TransactionParticipant.Log {
     private final StateBudget budget;
     private final Supplier<MetadataImage> imageSupplier;
 
+    /** Returns the number of a producer id's transaction during its write. */
+    private final LongUnaryOperator numberLookup;
+
     /** By producer id and group id. */
     private final Map<Long, Map<String, GroupRecord.OffsetsStaged>> transactions = new LinkedHashMap<>();
 
@@ -54,7 +60,13 @@ public final class StagedOffsets implements TransactionParticipant.Log {
 
     private long nextSequenceNumber = 1;
 
-    public StagedOffsets(GroupTable table, StateLog log, StateBudget budget, Supplier<MetadataImage> imageSupplier) {
+    public StagedOffsets(
+            GroupTable table,
+            StateLog log,
+            StateBudget budget,
+            Supplier<MetadataImage> imageSupplier,
+            LongUnaryOperator numberLookup) {
+        this.numberLookup = numberLookup;
         this.table = table;
         this.log = log;
         this.budget = budget;
@@ -66,8 +78,14 @@ public final class StagedOffsets implements TransactionParticipant.Log {
         switch (record) {
             case GroupRecord.OffsetsStaged staged -> {
                 ProducerIdentity open = findOpenTransaction(staged.producer().producerId());
-                if (open != null && !open.equals(staged.producer())) {
-                    // The marker of the earlier epoch is in a gap. Its offsets must not share the outcome of this one.
+                long openNumber = findNumber(staged.producer().producerId());
+                if (open != null
+                        && (!open.equals(staged.producer())
+                                || (openNumber != TransactionRequest.UNKNOWN_NUMBER
+                                        && staged.number() != null
+                                        && staged.number() != openNumber))) {
+                    // The marker of the earlier transaction is in a gap. Its offsets must not share the outcome of this
+                    // one.
                     applyRecord(new GroupRecord.StagedOffsetsRemoved(open.producerId()));
                 }
                 GroupRecord.OffsetsStaged replaced = transactions
@@ -125,6 +143,20 @@ public final class StagedOffsets implements TransactionParticipant.Log {
                         .mapToLong(GroupRecord.OffsetsStaged::lostEndOffset)
                         .min()
                         .orElseThrow());
+    }
+
+    @Override
+    public @Nullable FirstWrite findFirstWrite(long producerId) {
+        return null;
+    }
+
+    @Override
+    public long findNumber(long producerId) {
+        return listRecords(producerId).stream()
+                .map(GroupRecord.OffsetsStaged::number)
+                .filter(Objects::nonNull)
+                .findFirst()
+                .orElse(TransactionRequest.UNKNOWN_NUMBER);
     }
 
     @Override
@@ -193,7 +225,8 @@ public final class StagedOffsets implements TransactionParticipant.Log {
                         .map(partitionId -> changedPartitions.contains(partitionId)
                                 ? nextSequenceNumber
                                 : getSequenceNumber(groupId, partitionId, producer.producerId()))
-                        .toList()));
+                        .toList(),
+                numberLookup.applyAsLong(producer.producerId())));
     }
 
     /** A record without offsets stays, because its transaction is still open. */
@@ -224,7 +257,8 @@ public final class StagedOffsets implements TransactionParticipant.Log {
                     remaining,
                     remaining.stream()
                             .map(offset -> getSequenceNumber(groupId, offset.partitionId(), producerId))
-                            .toList()));
+                            .toList(),
+                    staged.number()));
         });
     }
 

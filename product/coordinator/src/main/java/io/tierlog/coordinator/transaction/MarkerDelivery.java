@@ -123,7 +123,7 @@ final class MarkerDelivery {
     }
 
     private void confirmMarker(TransactionalId id, TransactionalId.Decision decision, PartitionId participant) {
-        decision.pendingParticipants().remove(participant);
+        decision.confirmMarker(participant);
         if (!decision.isPending()) {
             completionListener.accept(id);
             wakeRequests(id);

@@ -8,6 +8,7 @@ import io.tierlog.coordinator.log.GroupRecord;
 import io.tierlog.coordinator.log.StateLog;
 import io.tierlog.coordinator.membership.Deadline;
 import io.tierlog.coordinator.membership.Deadlines;
+import io.tierlog.coordinator.participant.FirstWrite;
 import io.tierlog.coordinator.participant.Loss;
 import io.tierlog.coordinator.participant.Outcome;
 import io.tierlog.coordinator.participant.ProducerIdentity;
@@ -24,6 +25,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.apache.kafka.common.protocol.Errors;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -235,6 +237,34 @@ public final class TransactionCoordinator {
         });
     }
 
+    /** Handles {@link TransactionRequest.Identify}. */
+    public CompletableFuture<TransactionRequest.Response> identifyTransaction(TransactionRequest.Identify request) {
+        TransactionalId id = table.findOwner(request.producer().producerId());
+        if (id != null && id.producer.equals(request.producer()) && id.number == request.number()) {
+            GroupRecord.Participant participant = id.participants.get(request.participant());
+            if (participant != null) {
+                recordFirstWrite(id, participant, request.firstWrite());
+            }
+        }
+        return CompletableFuture.completedFuture(TransactionRequest.Response.DONE);
+    }
+
+    /** A later leader's position replaces that of a write which it has truncated. */
+    private void recordFirstWrite(
+            TransactionalId id, GroupRecord.Participant participant, @Nullable FirstWrite firstWrite) {
+        FirstWrite known = participant.firstWrite();
+        if (firstWrite != null && (known == null || known.leaderEpoch() < firstWrite.leaderEpoch())) {
+            table.addParticipants(
+                    id,
+                    List.of(new GroupRecord.Participant(
+                            participant.partitionId(),
+                            participant.lostEndOffset(),
+                            participant.remoteAck(),
+                            firstWrite)),
+                    false);
+        }
+    }
+
     /** Handles {@link TransactionRequest.Resolve}. A transaction of which this coordinator knows nothing is aborted. */
     public CompletableFuture<TransactionRequest.Response> resolveTransaction(TransactionRequest.Resolve request) {
         TransactionalId id = table.findOwner(request.producer().producerId());
@@ -263,6 +293,10 @@ public final class TransactionCoordinator {
             TransactionRequest.Resolve request, TransactionalId id, GroupRecord.Participant participant) {
         if (request.cause() == TransactionRequest.Cause.ROUTINE
                 && !request.loss().includesAcknowledgedRecords(id.survivesLostTail(participant))) {
+            // Without a number, a delayed request may describe an earlier transaction.
+            if (request.number() == id.number) {
+                recordFirstWrite(id, participant, request.firstWrite());
+            }
             return confirmState(id, describeTransaction(id, id.number, request.participant()));
         }
         if (request.loss() != Loss.NONE) {
@@ -313,6 +347,9 @@ public final class TransactionCoordinator {
         }
         if (request.number() != TransactionRequest.UNKNOWN_NUMBER) {
             return request.number() == outcome.number();
+        }
+        if (decision.beginsWith(request.participant(), request.firstWrite())) {
+            return true;
         }
         boolean pending = decision.pendingParticipants().contains(request.participant());
         // Only a commit has proven that. An abort has the same effect either way, and the result decides whether it is
@@ -522,7 +559,7 @@ public final class TransactionCoordinator {
                     Errors.UNKNOWN_TOPIC_OR_PARTITION, "partition=%s does not exist".formatted(partitionId));
         }
         return new GroupRecord.Participant(
-                partitionId, partition.remoteLog().findLostEndOffset(), hasRemoteAck(partitionId));
+                partitionId, partition.remoteLog().findLostEndOffset(), hasRemoteAck(partitionId), null);
     }
 
     /** Returns the pending decisions, except those that await only deleted topics, which may never get a leader again. */

@@ -2,25 +2,53 @@ package io.tierlog.coordinator.transaction;
 
 import io.tierlog.common.PartitionId;
 import io.tierlog.coordinator.log.GroupRecord;
+import io.tierlog.coordinator.participant.FirstWrite;
 import io.tierlog.coordinator.participant.Outcome;
 import io.tierlog.coordinator.participant.ProducerIdentity;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.TransactionState;
+import org.jspecify.annotations.Nullable;
 
 /** The state of one transactional id: its producer, its open transaction and its latest decisions. It performs no I/O. */
 final class TransactionalId {
     static final int PARTICIPANT_BYTES = 160;
     private static final int OVERHEAD_BYTES = 1024;
 
-    /** A decided transaction, and the participants that have not confirmed its marker. */
-    record Decision(Outcome outcome, Set<PartitionId> pendingParticipants) {
+    /** A decided transaction, the participants that have not confirmed its marker, and those of them whose first write is known. */
+    record Decision(
+            Outcome outcome,
+            Set<PartitionId> pendingParticipants,
+            Map<PartitionId, GroupRecord.Participant> identifiedParticipants) {
+        static Decision create(
+                Outcome outcome,
+                Collection<PartitionId> pendingParticipants,
+                Collection<GroupRecord.Participant> participants) {
+            Map<PartitionId, GroupRecord.Participant> identified = new LinkedHashMap<>();
+            participants.stream()
+                    .filter(participant -> participant.firstWrite() != null)
+                    .forEach(participant -> identified.put(participant.partitionId(), participant));
+            return new Decision(outcome, new LinkedHashSet<>(pendingParticipants), identified);
+        }
+
+        boolean beginsWith(PartitionId partitionId, @Nullable FirstWrite firstWrite) {
+            GroupRecord.Participant participant = identifiedParticipants.get(partitionId);
+            return participant != null && Objects.equals(participant.firstWrite(), firstWrite);
+        }
+
+        void confirmMarker(PartitionId partitionId) {
+            pendingParticipants.remove(partitionId);
+            identifiedParticipants.remove(partitionId);
+        }
+
         boolean isPending() {
             return !pendingParticipants.isEmpty();
         }
@@ -72,8 +100,8 @@ final class TransactionalId {
         id.lostEndOffset = record.lostEndOffset();
         id.addParticipants(record.participants(), record.remoteAck());
         record.decisions()
-                .forEach(decision -> id.decisions.add(
-                        new Decision(decision.outcome(), new LinkedHashSet<>(decision.pendingParticipants()))));
+                .forEach(decision -> id.decisions.add(Decision.create(
+                        decision.outcome(), decision.pendingParticipants(), decision.identifiedParticipants())));
         return id;
     }
 
@@ -91,7 +119,9 @@ final class TransactionalId {
                 List.copyOf(participants.values()),
                 decisions.stream()
                         .map(decision -> new GroupRecord.TransactionDecision(
-                                decision.outcome(), List.copyOf(decision.pendingParticipants())))
+                                decision.outcome(),
+                                List.copyOf(decision.pendingParticipants()),
+                                List.copyOf(decision.identifiedParticipants().values())))
                         .toList());
     }
 
@@ -128,9 +158,10 @@ final class TransactionalId {
     /** Ends the open transaction, which may be empty. The next one belongs to {@code nextProducer}. */
     Decision decideTransaction(boolean committed, ProducerIdentity nextProducer) {
         boolean endsEpoch = !nextProducer.equals(producer);
-        Decision decision = new Decision(
+        Decision decision = Decision.create(
                 new Outcome(producer, number, committed, endsEpoch, remoteAck),
-                new LinkedHashSet<>(participants.keySet()));
+                participants.keySet(),
+                participants.values());
         decisions.removeIf(earlier -> !earlier.isPending());
         decisions.add(decision);
         participants.clear();

@@ -3,6 +3,7 @@ package io.tierlog.coordinator.log;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tierlog.common.PartitionId;
+import io.tierlog.coordinator.participant.FirstWrite;
 import io.tierlog.coordinator.participant.Outcome;
 import io.tierlog.coordinator.participant.ProducerIdentity;
 import io.tierlog.simulatedio.FuzzRunner;
@@ -26,7 +27,7 @@ class EntryCodecFuzzTest {
             new GroupRecord.MemberIdentity("member", "instance", "client", "/127.0.0.1");
     private static final ProducerIdentity PRODUCER = new ProducerIdentity(7, (short) 1);
     private static final List<GroupRecord.Participant> PARTICIPANTS =
-            List.of(new GroupRecord.Participant(PARTITION, 0, true));
+            List.of(new GroupRecord.Participant(PARTITION, 0, true, new FirstWrite(2, 40)));
     private static final List<GroupRecord> RECORDS = List.of(
             new GroupRecord.TransactionChanged(
                     "billing",
@@ -40,11 +41,16 @@ class EntryCodecFuzzTest {
                     true,
                     PARTICIPANTS,
                     List.of(new GroupRecord.TransactionDecision(
-                            new Outcome(PRODUCER, 4, true, true, false), List.of(PARTITION)))),
+                            new Outcome(PRODUCER, 4, true, true, false), List.of(PARTITION), PARTICIPANTS))),
             new GroupRecord.ParticipantsAdded("billing", PARTICIPANTS, false),
             new GroupRecord.TransactionalIdExpired("billing"),
             new GroupRecord.OffsetsStaged(
-                    "group", PRODUCER, 0, List.of(new GroupRecord.CommittedOffset(PARTITION, 7, 1, "")), List.of(3L)),
+                    "group",
+                    PRODUCER,
+                    0,
+                    List.of(new GroupRecord.CommittedOffset(PARTITION, 7, 1, "")),
+                    List.of(3L),
+                    4L),
             new GroupRecord.StagedOffsetsRemoved(7),
             new GroupRecord.CheckpointCompleted(9),
             new GroupRecord.OffsetsCommitted(

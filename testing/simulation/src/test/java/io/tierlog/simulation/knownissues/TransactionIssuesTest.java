@@ -338,6 +338,27 @@ class TransactionIssuesTest extends KnownIssueFixture {
         assertThat(transactions.isVisible(first, retired)).isTrue();
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void deliversAPendingCommitAfterARecoveryThatLosesNoRecord(boolean recoversCoordinator) {
+        PartitionId debit = createTopic("debit", FIRST_BROKERS, LOCAL_ACK);
+        PartitionId credit = createTopic("credit", LAST_BROKERS, LOCAL_ACK);
+        producer = transactions.startProducer(false, LONG_TIMEOUT);
+        assertThat(commitTransaction(writeTransaction(debit, credit))).isTrue();
+        Transaction transaction = writeTransaction(debit, credit);
+        runForSeconds(3);
+        eraseBrokers(LAST_BROKERS);
+        assertThat(commitTransaction(transaction)).isTrue();
+        runForSeconds(3);
+        if (recoversCoordinator) {
+            eraseBrokers(FIRST_BROKERS);
+        }
+        recoverPartitions();
+
+        assertThat(transactions.isVisible(transaction, debit)).isTrue();
+        assertThat(transactions.isVisible(transaction, credit)).isTrue();
+    }
+
     private Map<?, Long> listFirstOpenOffsets(PartitionId partitionId) {
         return cluster.awaitLeaderCall(partitionId, service -> service.listProducers(partitionId, 10));
     }
