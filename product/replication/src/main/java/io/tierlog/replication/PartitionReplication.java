@@ -154,8 +154,9 @@ public final class PartitionReplication implements LocalLog.Listener, PartitionF
         }
         if (role instanceof Role.Leader(PartitionLeader leader)) {
             leader.updateMetadata(topic, partition);
-        }
-        startRole();
+}
+resubscribeAfterRepair();
+startRole();
     }
 
     /** Returns whether this replica follows the current leader and is known to hold a prefix of its log. */
@@ -183,13 +184,35 @@ public final class PartitionReplication implements LocalLog.Listener, PartitionF
         unassignedLogs.addRemovedLog(log, lastLogChange);
     }
 
-    /** Delays the first role until an earlier replica's truncation, reset or copy of this log has ended. */
+    /** Delays the first role until an earlier replica's truncation, reset or copy of this log has ended, and its files are checked. */
     void takeOverLog() {
         CompletableFuture<?> operation = unassignedLogs.releaseLog(log.getPartitionId());
         if (!operation.isDone()) {
-            awaitLogChange(operation, this::startRole, _ -> startRole());
-        }
-    }
+awaitLogChange(operation, this::startRole, _ -> startRole());
+} else if (log.getEndOffset() > Math.max(log.getStartOffset(), partition.remoteLog().endOffset())) {
+awaitLogChange(rangeReader.checkSegmentEnds(log, partition.remoteLog().endOffset()), this::startRole, _ -> startRole());
+}
+}
+
+private boolean needsRepair() {
+return SegmentRepairer.findUnuploadedDamage(log, partition).isPresent();
+}
+
+private void resubscribeAfterRepair() {
+if (role instanceof Role.Follower(PartitionFollower follower) && follower.needsRepair() && !needsRepair()) {
+stopRole();
+startRole();
+}
+}
+
+/** Nobody can copy or upload past the damage, so the last ISR member gives way to another eligible replica, or to a recovery. */
+private void withdrawUnrepairableLeader() {
+PartitionState state = getState();
+if (role instanceof Role.Leader && state.isr().size() == 1) {
+LOG.error("Giving up the leadership of partition={}: no replica can repair its damaged segment", log.getPartitionId());
+controller.sendRequest(new ControllerRequest.WithdrawReplica(log.getPartitionId(), state.leaderEpoch(), cluster.getBrokerId()));
+}
+}
 
     @Override
     public void onSynced() {
@@ -228,8 +251,12 @@ public final class PartitionReplication implements LocalLog.Listener, PartitionF
                     diskBudget,
                     () -> partition,
                     rangeReader,
-                    listener::onSegmentsChanged,
-                    this::replaceOpenSegment);
+                    () -> {
+listener.onSegmentsChanged();
+resubscribeAfterRepair();
+},
+this::withdrawUnrepairableLeader,
+this::replaceOpenSegment);
         }
         repairer.startRepair();
         listener.onSegmentsChanged();
@@ -422,7 +449,7 @@ public final class PartitionReplication implements LocalLog.Listener, PartitionF
         } else if (state.hasWritableLeader()) {
             PartitionFollower follower = followers.createFollower(log, state, this);
             role = new Role.Follower(follower);
-            follower.startFollowing();
+            follower.startFollowing(needsRepair());
         } else if (prepareRecoveryUpload(state)) {
             sendReport();
             scheduleRetry();

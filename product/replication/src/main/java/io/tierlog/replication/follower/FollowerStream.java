@@ -89,7 +89,7 @@ final class FollowerStream implements ConnectionHandler {
 
     /** Subscribes {@code follower}, whose log is synced up to {@code position}, and returns its handle. */
     int subscribePartition(
-            PartitionFollower follower, PartitionId partitionId, int leaderEpoch, LogPosition position, long logBytes) {
+            PartitionFollower follower, PartitionId partitionId, int leaderEpoch, LogPosition position, long logBytes, boolean needsRepair) {
         if (connection == null) {
             openConnection();
         }
@@ -98,7 +98,7 @@ final class FollowerStream implements ConnectionHandler {
         ByteBuf message = getFrame().writeByte(PullProtocol.SUBSCRIBE).writeInt(handle);
         IdCodec.writePartitionId(message, partitionId);
         PullProtocol.writePosition(message.writeInt(leaderEpoch), position);
-        message.writeLong(logBytes);
+        message.writeLong(logBytes).writeBoolean(needsRepair);
         return handle;
     }
 

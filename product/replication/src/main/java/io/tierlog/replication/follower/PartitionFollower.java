@@ -41,6 +41,7 @@ public final class PartitionFollower {
     private final int leaderEpoch;
     private int handle;
     private boolean accepted;
+private boolean needsRepair;
 
     PartitionFollower(LocalLog log, int leaderEpoch, FollowerStream stream, Owner replica) {
         this.log = log;
@@ -49,17 +50,23 @@ public final class PartitionFollower {
         this.replica = replica;
     }
 
-    /** Subscribes at the end of the log, which must be synced. */
-    public void startFollowing() {
+    /** Subscribes at the end of the log, which must be synced. With {@code isDamaged}, this subscription never joins the ISR. */
+public void startFollowing(boolean isDamaged) {
+needsRepair = isDamaged;
         handle = stream.subscribePartition(
-                this, log.getPartitionId(), leaderEpoch, getEndPosition(), log.getSizeBytes());
+                this, log.getPartitionId(), leaderEpoch, getEndPosition(), log.getSizeBytes(), needsRepair);
     }
 
     public void stopFollowing() {
         stream.unsubscribePartition(handle);
     }
 
-    public boolean isAccepted() {
+    /** Returns whether the log was damaged when it subscribed. */
+public boolean needsRepair() {
+return needsRepair;
+}
+
+public boolean isAccepted() {
         return accepted;
     }
 

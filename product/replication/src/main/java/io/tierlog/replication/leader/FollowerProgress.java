@@ -23,7 +23,8 @@ final class FollowerProgress {
     /** The synced end offset, or -1 until the follower has synced the leader's epoch marker. */
     private long syncedOffset = -1;
 
-    private long targetOffset;
+    private boolean needsRepair;
+private long targetOffset;
     private long targetProbe;
     private int lagTicks = -SUBSCRIPTION_TICKS;
     private int busyTicks;
@@ -59,7 +60,16 @@ final class FollowerProgress {
         }
     }
 
-    long getSyncedOffset() {
+    /** Returns whether the follower has subscribed with a damaged segment that is not uploaded. */
+boolean needsRepair() {
+return needsRepair;
+}
+
+void setNeedsRepair(boolean isDamaged) {
+needsRepair = isDamaged;
+}
+
+long getSyncedOffset() {
         return syncedOffset;
     }
 

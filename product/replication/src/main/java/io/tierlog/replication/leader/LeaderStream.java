@@ -60,7 +60,7 @@ final class LeaderStream implements ConnectionHandler {
     }
 
     /** A subscription whose epoch this broker does not lead, or not yet. */
-    private record PendingSubscription(int handle, int leaderEpoch, LogPosition position, long logBytes) {}
+    private record PendingSubscription(int handle, int leaderEpoch, LogPosition position, long logBytes, boolean needsRepair) {}
 
     private final NodeEnvironment environment;
     private final EventLoop loop;
@@ -193,7 +193,7 @@ final class LeaderStream implements ConnectionHandler {
         Subscription subscription =
                 new Subscription(loop, environment.clock(), rangeReader, this, pending.handle(), leader, follower);
         subscriptions.put(pending.handle(), subscription);
-        subscription.startSubscription(pending.position(), pending.logBytes());
+        subscription.startSubscription(pending.position(), pending.logBytes(), pending.needsRepair());
     }
 
     void removeSubscription(int handle) {
@@ -426,7 +426,7 @@ final class LeaderStream implements ConnectionHandler {
         pendingSubscriptions.put(
                 partitionId,
                 new PendingSubscription(
-                        handle, received.readInt(), PullProtocol.readPosition(received), received.readLong()));
+                        handle, received.readInt(), PullProtocol.readPosition(received), received.readLong(), received.readBoolean()));
         pendingPartitionsByHandle.put(handle, partitionId);
 
         PartitionLeader leader = owner.findLeader(partitionId);

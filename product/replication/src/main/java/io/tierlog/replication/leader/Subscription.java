@@ -107,7 +107,7 @@ final class Subscription implements FollowerLink {
     }
 
     /** Compares the follower's log, which ends at {@code position}, with the leader's, and acts on the result. */
-    void startSubscription(LogPosition position, long logBytes) {
+    void startSubscription(LogPosition position, long logBytes, boolean needsRepair) {
         followerLogBytes = logBytes;
         FollowerLink previous = follower.getLink();
         if (previous != null) {
@@ -119,7 +119,8 @@ final class Subscription implements FollowerLink {
                 sentEpoch = position.epoch();
                 sentOffset = position.endOffset();
                 follower.setLink(this);
-                offerEntries();
+follower.setNeedsRepair(needsRepair);
+offerEntries();
                 offerHighWatermark();
                 leader.onSubscribed(follower, position);
             }

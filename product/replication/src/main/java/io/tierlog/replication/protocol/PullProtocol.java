@@ -17,7 +17,7 @@ public final class PullProtocol {
 
     /** Follower, first: protocol version, cluster id, broker id, broker epoch, connection number. */
     public static final byte HELLO = 1;
-    /** Follower: handle, partition, leader epoch, synced end position, size of the local log. */
+    /** Follower: handle, partition, leader epoch, synced end position, size of the local log, whether it needs a repair. */
     public static final byte SUBSCRIBE = 2;
     /** Follower: handle. */
     public static final byte UNSUBSCRIBE = 3;
@@ -91,7 +91,7 @@ public final class PullProtocol {
                 switch (type) {
                     case SYNC -> 0;
                     case HELLO -> 38;
-                    case SUBSCRIBE -> 48;
+                    case SUBSCRIBE -> 49;
                     case UNSUBSCRIBE, END -> 4;
                     case PROGRESS, PULL, TRUNCATE -> 16;
                     case RESET -> 20;

@@ -36,7 +36,10 @@ public final class SegmentRepairer {
     private static final Duration RETRY_INTERVAL = Duration.ofMillis(500);
     private static final Duration RESPONSE_TIMEOUT = Duration.ofSeconds(5);
 
-    private final NodeEnvironment environment;
+    /** A replica also refuses a request while it starts, or cannot open its file. */
+private static final int MAX_REFUSED_ROUND_COUNT = 10;
+
+private final NodeEnvironment environment;
     private final EventLoop loop;
     private final ClusterView cluster;
     private final LocalLog log;
@@ -44,12 +47,16 @@ public final class SegmentRepairer {
     private final Supplier<Partition> partition;
     private final RangeReader rangeReader;
     private final Runnable repairListener;
+private final Runnable unrepairableListener;
     private final Function<LocalSegment, CompletableFuture<?>> openSegmentHandler;
     private boolean running;
     private boolean stopped;
     private int sourceIndex;
 
-    /** {@code partition} returns the current metadata, and {@code repairListener} runs after each repaired segment. {@code openSegmentHandler} is called repeatedly while the damaged segment is open, and so cannot be repaired. */
+/** The consecutive rounds in which every other replica has refused batches that are damaged here. */
+private int refusedRoundCount;
+
+    /** {@code partition} returns the current metadata, and {@code repairListener} runs after each repaired segment. {@code unrepairableListener} is called repeatedly while every other replica answers that it lacks the damaged batches. {@code openSegmentHandler} is called repeatedly while the damaged segment is open, and so cannot be repaired. */
     public SegmentRepairer(
             NodeEnvironment environment,
             EventLoop loop,
@@ -58,8 +65,7 @@ public final class SegmentRepairer {
             DiskBudget diskBudget,
             Supplier<Partition> partition,
             RangeReader rangeReader,
-            Runnable repairListener,
-            Function<LocalSegment, CompletableFuture<?>> openSegmentHandler) {
+            Runnable repairListener, Runnable unrepairableListener, Function<LocalSegment, CompletableFuture<?>> openSegmentHandler) {
         this.environment = environment;
         this.loop = loop;
         this.cluster = cluster;
@@ -68,6 +74,7 @@ public final class SegmentRepairer {
         this.partition = partition;
         this.rangeReader = rangeReader;
         this.repairListener = repairListener;
+this.unrepairableListener = unrepairableListener;
         this.openSegmentHandler = openSegmentHandler;
     }
 
@@ -97,7 +104,7 @@ public final class SegmentRepairer {
             running = false;
         } else if (!damaged.get().isClosed()) {
             loop.handleCompletion(openSegmentHandler.apply(damaged.get()), _ -> scheduleRetry(), _ -> scheduleRetry());
-        } else if (!getSources().isEmpty() && reserveSpace(damaged.get())) {
+        } else if (reserveSpace(damaged.get())) {
             new Transfer(damaged.get()).requestBatches();
         } else {
             scheduleRetry();
@@ -129,6 +136,7 @@ public final class SegmentRepairer {
         private long reservedBytes;
         private long nextOffset;
         private int failureCount;
+private int refusalCount;
         private @Nullable Connection connection;
         private @Nullable Timer responseTimer;
 
@@ -175,10 +183,15 @@ public final class SegmentRepairer {
 
         @Override
         public void onFrame(ByteBuf response) {
-            if (responseTimer == null || stopped || !response.isReadable() || !response.readBoolean()) {
-                onClosed();
-                return;
-            }
+            if (responseTimer == null || stopped || !response.isReadable()) {
+onClosed();
+return;
+}
+if (!response.readBoolean()) {
+refusalCount++;
+onClosed();
+return;
+}
             responseTimer.cancel();
             responseTimer = null;
             try {
@@ -207,10 +220,22 @@ public final class SegmentRepairer {
                             batches.release();
                         }
                     },
-                    _ -> waitForSource());
+                    failure -> {
+recordFailedRound(failure);
+waitForSource();
+});
         }
 
-        /** Keeps the copied batches, whose source may be unavailable at the next attempt. */
+        private void recordFailedRound(Throwable ownFailure) {
+boolean isRefused = refusalCount >= getSources().size() && ownFailure instanceof CorruptDataException;
+refusalCount = 0;
+refusedRoundCount = isRefused ? refusedRoundCount + 1 : 0;
+if (refusedRoundCount >= MAX_REFUSED_ROUND_COUNT) {
+unrepairableListener.run();
+}
+}
+
+/** Keeps the copied batches, whose source may be unavailable at the next attempt. */
         private void waitForSource() {
             if (nextOffset == segment.getStartOffset()) {
                 abortTransfer();
@@ -222,7 +247,9 @@ public final class SegmentRepairer {
 
         private void appendBatches(ByteBuf batches) throws CorruptDataException {
             nextOffset = RecordBatches.verifyBatches(batches, nextOffset, segment.getEpoch());
-            failureCount = 0;
+failureCount = 0;
+refusalCount = 0;
+refusedRoundCount = 0;
             loop.handleCompletion(
                     repair.appendBatches(batches.retain()),
                     ignored -> {

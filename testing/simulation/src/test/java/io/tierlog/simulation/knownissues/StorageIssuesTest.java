@@ -22,32 +22,6 @@ import org.junit.jupiter.api.Test;
 /** Open bugs with missing files and objects, and with state that grows. */
 class StorageIssuesTest extends KnownIssueFixture {
     @Test
-    @ExpectedFailure("A replica that starts without its segment files joins the ISR, and is elected")
-    void electsNoReplicaWithoutItsSegmentFiles() throws IOException {
-        PartitionId orders = createTopic("orders", FIRST_BROKERS, Map.of());
-        produceValue(orders, "first");
-        // A checkpoint frees the WAL.
-        runForSeconds(60);
-        killBrokers(List.of(3));
-        SimulatedDisk disk = getNode(3).getDisk();
-        List<Path> paths = disk.listFiles().stream()
-                .filter(path -> path.toString().contains("/logs/" + orders))
-                .toList();
-        assertThat(paths).isNotEmpty();
-        for (Path path : paths) {
-            disk.getFileAccess().delete(path);
-        }
-        startBrokers(List.of(3));
-        runForSeconds(15);
-        cluster.waitUntilHealthy();
-        killBrokers(List.of(1, 2));
-        runForSeconds(15);
-
-        Map<Long, String> values = consumeValues(orders);
-        assertPromise(() -> assertThat(values).containsValue("first"));
-    }
-
-    @Test
     void purgesTheSegmentsOfAPageThatIsMissingForAWhile() {
         PartitionId orders = createTopic("orders", FIRST_BROKERS, Map.of());
         for (int index = 0; index < 20; index++) {
