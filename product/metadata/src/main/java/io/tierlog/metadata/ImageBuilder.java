@@ -166,7 +166,9 @@ final class ImageBuilder {
                 restoreState = Objects.requireNonNull(restoreState).withAssignments(adopted);
             case MetadataRecord.DirectoryReturned returned ->
                 restoreState = Objects.requireNonNull(restoreState).withFirstStart(returned);
-            case MetadataRecord.DeletionsConfirmed confirmed ->
+            case MetadataRecord.TopicNameConfirmed(UUID topicId) ->
+restoreState = Objects.requireNonNull(restoreState).withNameGeneration(topicId, generation);
+case MetadataRecord.DeletionsConfirmed confirmed ->
                 confirmed.deletionIds().forEach(this::confirmDeletion);
             case MetadataRecord.TailRecord change -> tail = tail.applyRecord(change, position.index());
             case MetadataRecord.DeletionEnabled _ -> deletionQueue = deletionQueue.withEnabled(true);

@@ -148,7 +148,10 @@ public sealed interface MetadataRecord {
     /** The first registration of a directory after a restore. */
     record DirectoryReturned(ReplicaDirectory directory, boolean damaged) implements MetadataRecord {}
 
-    record DeletionsConfirmed(List<Long> deletionIds) implements MetadataRecord {}
+    /** An operator has deleted or undeleted a restored topic, which no {@link AssignmentSnapshot} of an earlier generation may undo. */
+record TopicNameConfirmed(UUID topicId) implements MetadataRecord {}
+
+record DeletionsConfirmed(List<Long> deletionIds) implements MetadataRecord {}
 
     record DeletionEnabled() implements MetadataRecord {}
 

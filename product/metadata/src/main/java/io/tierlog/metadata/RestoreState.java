@@ -20,6 +20,7 @@ import java.util.stream.Stream;
  * @param earlierMissingCount the highest {@link #listMissingDirectories} count that an earlier restore ended with
  * @param earlierIndexes for generations before {@code generation}, the index up to which the image has their assignments
  * @param earlierOrigins the partitions that have their replicas from such a generation
+ * @param nameGenerations for topics without an election since a restore, the last generation in which an operator deleted or undeleted them
  */
 public record RestoreState(
         int generation,
@@ -29,7 +30,8 @@ public record RestoreState(
         List<UUID> topicIds,
         int earlierMissingCount,
         @AddedField SortedMap<Integer, Long> earlierIndexes,
-        @AddedField List<AssignmentOrigin> earlierOrigins) {
+        @AddedField List<AssignmentOrigin> earlierOrigins,
+@AddedField SortedMap<UUID, Integer> nameGenerations) {
     public static RestoreState fromSnapshot(MetadataImage snapshot) {
         RestoreState earlier = snapshot.restoreState();
         return new RestoreState(
@@ -42,7 +44,8 @@ public record RestoreState(
                         snapshot.topics().keySet()),
                 earlier == null ? 0 : earlier.countMissingDirectories(),
                 earlier == null ? new TreeMap<>() : earlier.collectIndexes(),
-                AssignmentOrigin.listUnconfirmedOrigins(snapshot));
+                AssignmentOrigin.listUnconfirmedOrigins(snapshot),
+earlier == null ? new TreeMap<>() : earlier.nameGenerations);
     }
 
     public static List<ReplicaDirectory> listDirectories(Collection<BrokerRegistration> brokers) {
@@ -80,7 +83,7 @@ public record RestoreState(
                 mergeIds(topicIds, adopted.topicIds()),
                 earlierMissingCount,
                 indexes,
-                adopted.earlierOrigins());
+                adopted.earlierOrigins(), nameGenerations);
     }
 
     RestoreState withFirstStart(MetadataRecord.DirectoryReturned start) {
@@ -91,9 +94,14 @@ public record RestoreState(
                 Stream.concat(firstStarts.stream(), Stream.of(start)).toList(),
                 topicIds,
                 earlierMissingCount,
-                earlierIndexes,
-                earlierOrigins);
-    }
+                earlierIndexes, earlierOrigins, nameGenerations);
+}
+
+RestoreState withNameGeneration(UUID topicId, int nameGeneration) {
+SortedMap<UUID, Integer> generations = new TreeMap<>(nameGenerations);
+generations.put(topicId, nameGeneration);
+return new RestoreState(generation, index, directories, firstStarts, topicIds, earlierMissingCount, earlierIndexes, earlierOrigins, generations);
+}
 
     private SortedMap<Integer, Long> collectIndexes() {
         SortedMap<Integer, Long> indexes = new TreeMap<>(earlierIndexes);

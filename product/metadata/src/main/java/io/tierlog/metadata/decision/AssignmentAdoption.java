@@ -37,7 +37,10 @@ final class AssignmentAdoption {
     /** The partitions whose assignment in the image is later than the one in the snapshot. */
     private final Set<PartitionId> laterPartitions = new HashSet<>();
 
-    AssignmentAdoption(PendingEntry entry, Elections elections) {
+    /** The topics that an operator has deleted or undeleted in a later generation than that of the snapshot. */
+private final Set<UUID> laterNameIds = new HashSet<>();
+
+AssignmentAdoption(PendingEntry entry, Elections elections) {
         this.entry = entry;
         this.elections = elections;
     }
@@ -69,7 +72,12 @@ final class AssignmentAdoption {
                 .filter(origin -> origin.generation() < latestGeneration)
                 .toList();
         Map<PartitionId, PartitionState> changedStates = new TreeMap<>();
-        topics.forEach(this::releaseOutdatedName);
+        restore.nameGenerations().forEach((topicId, generation) -> {
+if (generation > snapshot.generation()) {
+laterNameIds.add(topicId);
+}
+});
+topics.forEach(this::releaseOutdatedName);
         topics.forEach(topic -> adoptTopic(topic, changedStates));
         topics.stream()
                 .filter(topic -> !TopicPolicy.selectPolicy(topic.name()).internal())
@@ -203,7 +211,7 @@ final class AssignmentAdoption {
     }
 
     private boolean isUnused(Topic topic) {
-        return IntStream.range(0, topic.partitions().size())
+        return !laterNameIds.contains(topic.topicId()) && IntStream.range(0, topic.partitions().size())
                 .allMatch(index -> isUnused(new PartitionId(topic.topicId(), index)));
     }
 

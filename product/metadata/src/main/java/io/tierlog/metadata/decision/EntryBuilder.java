@@ -302,9 +302,14 @@ public final class EntryBuilder {
                 recovery.skipOffsetsOfLostPartitions(create.topicId(), previousCount);
             }
             case ControllerRequest.AlterTopicSettings alter -> topics.alterSettings(alter);
-            case ControllerRequest.DeleteTopic delete -> topics.deleteTopic(delete.topicId());
-            case ControllerRequest.UndeleteTopic undelete ->
-                deletions.undeleteTopic(undelete.topicId(), undelete.name());
+            case ControllerRequest.DeleteTopic delete -> {
+topics.deleteTopic(delete.topicId());
+deletions.confirmName(delete.topicId());
+}
+            case ControllerRequest.UndeleteTopic undelete -> {
+deletions.undeleteTopic(undelete.topicId(), undelete.name());
+deletions.confirmName(undelete.topicId());
+}
             case ControllerRequest.PurgeTopic purge -> {
                 deletions.purgeTopic(purge.topicId());
                 getTailDecisions().retireStreams();
