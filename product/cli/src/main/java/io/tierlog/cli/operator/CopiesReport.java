@@ -14,7 +14,7 @@ import java.util.concurrent.atomic.AtomicReference;
 import org.apache.kafka.common.TopicPartition;
 
 /** What {@code partition recover} shows of one partition before it changes anything. */
-record CopiesReport(TopicPartition partition, PartitionCopies copies) {
+record CopiesReport(TopicPartition partition, PartitionCopies allCopies) {
     private static final Duration REPORT_TIMEOUT = Duration.ofSeconds(10);
 
     /** Describes the copies, after the running replicas have reported their logs or {@link #REPORT_TIMEOUT} has passed. */
@@ -31,7 +31,8 @@ record CopiesReport(TopicPartition partition, PartitionCopies copies) {
         return new CopiesReport(partition, Objects.requireNonNull(copies.get()));
     }
 
-    String formatText() {
+    String formatText(boolean provenOnly, boolean keepUnproven) {
+PartitionCopies copies = allCopies.selectRecords(provenOnly, keepUnproven);
         List<String> lines = new ArrayList<>();
         lines.add("Copies of " + partition + ":");
         lines.add("bucket: "
@@ -64,12 +65,15 @@ record CopiesReport(TopicPartition partition, PartitionCopies copies) {
                                         + copies.copies().getFirst().brokerId()
                                 : "what the bucket holds",
                         gapStartOffset));
-        copies.copies().stream()
-                .limit(1)
-                .filter(copy -> copy.provenEndOffset() < copy.recoverableEndOffset())
-                .forEach(copy -> lines.add(
-                        "The restore lost the elections after its snapshot. If broker %d stopped before the other replicas, a later leader may have replaced its offsets %d to %d: then add --proven-only, which keeps them for 'partition export' instead"
-                                .formatted(copy.brokerId(), copy.provenEndOffset(), copy.recoverableEndOffset() - 1)));
+        long provenEndOffset = allCopies.selectRecords(true, false).findGapStartOffset();
+long unprovenEndOffset = allCopies.findGapStartOffset();
+if (provenEndOffset < unprovenEndOffset) {
+int brokerId = allCopies.copies().getFirst().brokerId();
+lines.add("The restore lost the elections after its snapshot. If broker %d stopped before the other replicas, a later leader may have replaced its offsets %d to %d. ".formatted(brokerId, provenEndOffset, unprovenEndOffset - 1)
++ (gapStartOffset < unprovenEndOffset
+? "They stay in the gap, and 'partition export' prints them. If no replica ran longer, --keep-unproven serves them instead"
+: "They are kept. If a disk is an old copy, or a broker that was added since the snapshot is missing, add --proven-only, which keeps them for 'partition export' instead"));
+}
         if (copies.committedEndOffset() > gapStartOffset) {
             lines.add("At least the offsets %d to %d were committed, and no running broker can serve them"
                     .formatted(gapStartOffset, copies.committedEndOffset() - 1));
@@ -87,7 +91,7 @@ record CopiesReport(TopicPartition partition, PartitionCopies copies) {
     }
 
     private String formatCopy(PartitionCopies.LogCopy copy) {
-        String usablePart = copy.recoverableEndOffset() > copies.remoteEndOffset()
+        String usablePart = copy.recoverableEndOffset() > allCopies.remoteEndOffset()
                 ? "up to offset %d (leader epoch %d)"
                         .formatted(
                                 copy.recoverableEndOffset() - 1, copy.position().epoch())

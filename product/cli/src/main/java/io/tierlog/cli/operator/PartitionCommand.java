@@ -76,8 +76,11 @@ public final class PartitionCommand {
                 names = "--proven-only",
                 order = 5,
                 description =
-                        "After a restore, keep a log only up to the high watermark on its disk. Use it if that broker stopped before the other replicas.")
-        boolean provenOnly;
+                        "After a restore, keep a log only up to the high watermark on its disk. This is the default if min.insync.replicas or more broker disks are missing.")
+boolean provenOnly;
+
+@Option(names = "--keep-unproven", order = 5, description = "After a restore, keep a log beyond the high watermark on its disk. Use it only if no replica ran longer than that broker: otherwise consumers may have read other records at those offsets.")
+boolean keepUnproven;
 
         @Option(
                 names = "--skip-unreadable",
@@ -106,7 +109,8 @@ public final class PartitionCommand {
         @Override
         protected void runCommand() throws IOException, InterruptedException {
 
-            if (allPartitions && partitionIndex == null) {
+            checkUsage(!(provenOnly && keepUnproven), "Give at most one of --proven-only and --keep-unproven");
+if (allPartitions && partitionIndex == null) {
                 recoverAllPartitions(createOperatorClient());
             } else if (!allPartitions && topic != null && partitionIndex != null) {
                 OperatorClient client = createOperatorClient();
@@ -154,7 +158,7 @@ public final class PartitionCommand {
                 throws IOException, InterruptedException {
             for (TopicPartition partition : partitions) {
                 try {
-                    printMessage(CopiesReport.fetchReport(client, partition).formatText());
+                    printMessage(CopiesReport.fetchReport(client, partition).formatText(provenOnly, keepUnproven));
                 } catch (RequestException refusal) {
                     if (refusal.getError() != Errors.ELECTION_NOT_NEEDED) {
                         throw refusal;
@@ -173,7 +177,7 @@ public final class PartitionCommand {
         private OffsetRange recoverPartition(OperatorClient client, TopicPartition partition)
                 throws IOException, InterruptedException {
             var request = new OperatorRequest.RecoverPartition(
-                    partition.topic(), partition.partition(), abandonedBrokerIds, provenOnly, skipUnreadable);
+                    partition.topic(), partition.partition(), abandonedBrokerIds, provenOnly, keepUnproven, skipUnreadable);
             try {
                 return client.sendRequest(request);
             } catch (RequestException refusal) {

@@ -211,12 +211,13 @@ final class ChangeDescriber {
                 formatTopicResource(request.partitionId().topicId()),
                 false,
                 "partition=%d, read-only".formatted(index),
-                "partition=%d, gap=[%d, %d), abandonedBrokers=%s%s"
+                "partition=%d, gap=[%d, %d), abandonedBrokers=%s%s%s"
                         .formatted(
                                 index,
                                 gap.startOffset(),
                                 gap.endOffset(),
                                 request.abandonedBrokerIds(),
+request.keepUnproven() ? ", keepUnproven=true" : "",
                                 request.skipUnreadable() ? ", skipUnreadable=true" : "")));
     }
 

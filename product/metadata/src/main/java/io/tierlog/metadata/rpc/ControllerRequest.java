@@ -264,17 +264,19 @@ public sealed interface ControllerRequest<R> {
      * It is refused unless every broker is active or among {@code abandonedBrokerIds}.
      *
      * @param provenOnly whether each log is cut at its {@link ReportLog#provenEndOffset}
+     * @param keepUnproven whether no log is cut there, although {@link PartitionCopies#mayLackLeader} holds
      * @param skipUnreadable whether the gap may start where the previous recovery has stopped at an unreadable tail object
      */
     record RecoverPartition(
             PartitionId partitionId,
             List<Integer> abandonedBrokerIds,
             boolean provenOnly,
-            @AddedField boolean skipUnreadable)
+            @AddedField boolean keepUnproven,
+@AddedField boolean skipUnreadable)
             implements ControllerRequest<OffsetRange> {
         /** Creates a request that skips no tail object. */
         public RecoverPartition(PartitionId partitionId, List<Integer> abandonedBrokerIds, boolean provenOnly) {
-            this(partitionId, abandonedBrokerIds, provenOnly, false);
+            this(partitionId, abandonedBrokerIds, provenOnly, false, false);
         }
 
         /** Creates a request that excludes no broker. */

@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param tailExtents what the tail objects hold, in the order of the start offsets
  * @param segmentHoles the offsets between {@code remoteEndOffset} and {@code objectEndOffset} that no readable segment has
  * @param unreadableTail the offsets at whose unreadable tail objects the previous recovery has stopped
+ * @param mayLackLeader whether enough disks are missing since a restore that a leader may have committed records without a trace
  */
 public record PartitionCopies(
         long remoteEndOffset,
@@ -28,7 +29,8 @@ public record PartitionCopies(
         List<Integer> unreachableBrokerIds,
         List<TailExtent> tailExtents,
         List<OffsetRange> segmentHoles,
-        @Nullable OffsetRange unreadableTail) {
+        @Nullable OffsetRange unreadableTail,
+boolean mayLackLeader) {
     /** One broker's log; see {@link ControllerRequest.ReportLog}. */
     public record LogCopy(int brokerId, LogPosition position, long recoverableEndOffset, long provenEndOffset) {}
 
@@ -39,8 +41,12 @@ public record PartitionCopies(
                 .toList();
     }
 
-    /** Returns the copies without the records that a later leader may have replaced. */
-    public PartitionCopies withoutUnprovenRecords() {
+    /** Returns what a recovery with these options of {@link ControllerRequest.RecoverPartition} keeps. */
+public PartitionCopies selectRecords(boolean provenOnly, boolean keepUnproven) {
+return provenOnly || (mayLackLeader && !keepUnproven) ? withoutUnprovenRecords() : this;
+}
+
+private PartitionCopies withoutUnprovenRecords() {
         return new PartitionCopies(
                 remoteEndOffset,
                 objectEndOffset,
@@ -52,8 +58,7 @@ public record PartitionCopies(
                 pendingBrokerIds,
                 unreachableBrokerIds,
                 tailExtents,
-                segmentHoles,
-                unreadableTail);
+                segmentHoles, unreadableTail, mayLackLeader);
     }
 
     /** Returns the offset up to which the remote chain and the kept log are contiguous. */

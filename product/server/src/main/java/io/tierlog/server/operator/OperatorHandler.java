@@ -104,6 +104,7 @@ public final class OperatorHandler implements OperatorDispatcher.Handler {
                                         partitionId,
                                         Objects.requireNonNullElse(recover.abandonedBrokerIds(), List.of()),
                                         Boolean.TRUE.equals(recover.provenOnly()),
+Boolean.TRUE.equals(recover.keepUnproven()),
                                         Boolean.TRUE.equals(recover.skipUnreadable()))
                                 .withRequester(requester));
             case OperatorRequest.ListRetainedFiles list -> export.listFiles(permissions, list);

@@ -124,11 +124,12 @@ public sealed interface OperatorRequest<R> {
             int partitionIndex,
             @Nullable List<Integer> abandonedBrokerIds,
             @Nullable Boolean provenOnly,
+@Nullable Boolean keepUnproven,
             @Nullable Boolean skipUnreadable)
             implements OperatorRequest<OffsetRange> {
         /** Creates a request that is refused unless every broker is active. */
         public RecoverPartition(String topic, int partitionIndex) {
-            this(topic, partitionIndex, null, null, null);
+            this(topic, partitionIndex, null, null, null, null);
         }
     }
 

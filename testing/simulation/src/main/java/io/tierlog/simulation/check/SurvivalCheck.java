@@ -1,5 +1,6 @@
 package io.tierlog.simulation.check;
 
+import io.tierlog.metadata.RestoreState;
 import io.tierlog.common.OffsetRange;
 import io.tierlog.common.PartitionId;
 import io.tierlog.metadata.Partition;
@@ -45,8 +46,7 @@ public final class SurvivalCheck {
     private final Map<Integer, SimulatedDisk.Snapshot> detachedDisks = new LinkedHashMap<>();
     /** The partitions whose recovery the operator has confirmed without some replicas. */
     private final Set<PartitionId> confirmedPartitions = new HashSet<>();
-    /** The partitions that the operator has recovered with {@code --proven-only}. */
-    private final Set<PartitionId> provenOnlyPartitions = new HashSet<>();
+    
 
     /** The offsets inside gaps whose records had a copy when the gap was recorded, unless an incident has destroyed it. */
     private final Map<PartitionId, SortedSet<Long>> skippedCopies = new LinkedHashMap<>();
@@ -98,26 +98,6 @@ public final class SurvivalCheck {
         confirmedPartitions.add(partitionId);
     }
 
-    /**
-     * Returns whether the operator must add {@code --proven-only}: after a restore, a disk has a record that a later leader
-     * has replaced. Only then may the next gap skip unproven records.
-     */
-    public boolean requireProvenRecovery(PartitionId partitionId) {
-        CommitHistory commits = getCommits(partitionId);
-        boolean isRequired = cluster.getImage().restoreState() != null
-                && cluster.getBrokers().stream()
-                        .flatMap(broker -> StoredRecords.readLogs(
-                                broker.getNode().getDisk().takeSnapshot())
-                                .stream())
-                        .anyMatch(stored -> stored.partitionId().equals(partitionId)
-                                && stored.offset() < commits.getEndOffset()
-                                && !commits.isCommitted(stored.offset(), stored.epoch()));
-        if (isRequired) {
-            provenOnlyPartitions.add(partitionId);
-        }
-        return isRequired;
-    }
-
     /** Returns a number that increases whenever committed records of the partition may have become unreadable. */
     public int getLossCount(PartitionId partitionId) {
         return lossCounts.getOrDefault(partitionId, 0);
@@ -127,12 +107,12 @@ public final class SurvivalCheck {
      * Checks the gaps that one recovery has just recorded, in offset order; it keeps the objects between them.
      *
      * @param unprovenOffset from where on the metadata cannot show whether a later epoch has replaced a surviving log's
-     *     records. With {@code --proven-only}, those that their copy does not prove are kept like the records of an unreachable replica
+     *     records. If a restore lacks the disks of a whole minimum ISR, those that their copy does not prove are kept like the records of an unreachable replica
      */
     public void checkGaps(PartitionId partitionId, List<OffsetRange> gaps, long unprovenOffset) {
         CommitHistory commits = getCommits(partitionId);
         long survivingEndOffset = getSurvivingEndOffset(partitionId);
-        long provenEndOffset = provenOnlyPartitions.remove(partitionId)
+        long provenEndOffset = lacksMinimumIsrSinceRestore(partitionId)
                 ? Math.max(unprovenOffset, provenEndOffsets.getOrDefault(partitionId, 0L))
                 : Long.MAX_VALUE;
         long requiredEndOffset =
@@ -152,7 +132,13 @@ public final class SurvivalCheck {
         lossCounts.merge(partitionId, 1, Integer::sum);
     }
 
-    /** Records offsets inside a gap whose records must stay on a disk. */
+    private boolean lacksMinimumIsrSinceRestore(PartitionId partitionId) {
+RestoreState restore = cluster.getImage().restoreState();
+return restore != null
+&& restore.listMissingDirectories().size() >= cluster.getPartition(partitionId).state().minIsrSize();
+}
+
+/** Records offsets inside a gap whose records must stay on a disk. */
     public void addSkippedCopies(PartitionId partitionId, OffsetRange offsets) {
         LongStream.range(offsets.startOffset(), offsets.endOffset())
                 .forEach(offset -> skippedCopies

@@ -45,7 +45,7 @@ public final class Operator {
                         withoutUnreachableReplicas
                                 ? List.copyOf(cluster.getImage().brokers().keySet())
                                 : List.of(),
-                        checker.getSurvivalCheck().requireProvenRecovery(partitionId)))
+                        /* provenOnly= */ false))
                 .whenComplete((result, failure) ->
                         LOG.info("The recovery gave {}", failure == null ? result : failure.toString()));
     }

@@ -52,7 +52,6 @@ class RestoreIssuesTest extends KnownIssueFixture {
     }
 
     @Test
-    @ExpectedFailure("After a restore, the default recovery keeps records that a later leader had replaced")
     void servesNoOtherRecordAtAnOffsetThatWasRead() {
         PartitionId orders = createTopic("orders", FIRST_BROKERS, LOCAL_ACK);
         List<Integer> followerIds = List.of(2, 3);
@@ -75,7 +74,7 @@ class RestoreIssuesTest extends KnownIssueFixture {
 
         Map<Long, String> values = consumeValues(orders);
         assertThat(values).containsValue("first");
-        assertPromise(() -> assertThat(values).doesNotContainEntry(1L, "uncommitted"));
+        assertThat(values).doesNotContainEntry(1L, "uncommitted");
     }
 
     @Test

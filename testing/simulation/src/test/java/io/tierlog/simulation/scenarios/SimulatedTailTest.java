@@ -359,7 +359,7 @@ class SimulatedTailTest extends SimulatedScenarioFixture {
                         "a writable leader",
                         () -> getState().hasWritableLeader(),
                         () -> cluster.sendToController(
-                                new ControllerRequest.RecoverPartition(partitionId, List.of(), false, true)));
+                                new ControllerRequest.RecoverPartition(partitionId, List.of(), false, false, true)));
         assertThat(getRemoteLog().gaps().getLast().startOffset()).isEqualTo(intactEndOffset);
         verifyHistory();
         simulation.runFor(Duration.ofSeconds(20));
