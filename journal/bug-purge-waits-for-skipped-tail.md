@@ -18,5 +18,9 @@ copy of the successors' records on a disk, and failed before the fix.
 
 The tester's script stops at the new refusal, so it was rerun with a second command that has `--skip-unreadable`; the purge and `verify` then exit with 0.
 
-**Partly undone, so the bug is open.** An independent tester (a model) of the fixes corrupted GET responses during `--skip-unreadable`. Five intact objects then counted as copied, and were deleted.
+**Partly undone.** An independent tester (a model) of the fixes corrupted GET responses during `--skip-unreadable`. Five intact objects then counted as copied, and were deleted.
 That loss is worse than a waiting purge, so the streams stay until the gap expires. The copies for `partition export` remain.
+
+**Second fix.** The cluster cannot tell a lost object from a store that fails for a while, so it releases nothing by itself. The purge names the partition whose gap keeps the streams, and
+`partition discard --tail-objects` shows their offsets and releases them after `--accept-data-loss`. That covers holes too, although their records are not exportable.
+`DiscardedObjectTest.deletesSkippedTailObjectsOnlyAfterTheirDiscard` shows that the objects stay without the request, and are deleted with it. The tester's script was rerun with that command added.

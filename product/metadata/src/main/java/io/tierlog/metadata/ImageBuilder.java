@@ -151,7 +151,9 @@ final class ImageBuilder {
                 changeRemoteLog(partitionId, log -> log.recordGap(gap, isHole, skipsTailObjects));
                 unpublishedGaps = unpublishedGaps.plus(partitionId, new UnpublishedGap(gap, position.index()));
             }
-            case MetadataRecord.UploadsSkipped skipped ->
+            case MetadataRecord.ObjectDiscarded discarded ->
+changeRemoteLog(discarded.partitionId(), log -> log.discardObject(discarded.offsets()));
+case MetadataRecord.UploadsSkipped skipped ->
                 changeRemoteLog(skipped.partitionId(), log -> log.skipUploads(skipped.end()));
             case MetadataRecord.RecordsSuperseded superseded ->
                 changeRemoteLog(superseded.partitionId(), log -> log.supersedeRecords(superseded.supersededOffset()));

@@ -106,7 +106,10 @@ public sealed interface MetadataRecord {
             OffsetRange gap,
             @AddedField boolean isHole) implements MetadataRecord {}
 
-    /** Moves the remote end offset to {@code end} without objects, which leaves a gap above the log start offset. */
+    /** Adds a gap over one entry of the chain. The entry stays until it expires, but nothing reads it. */
+record ObjectDiscarded(PartitionId partitionId, OffsetRange offsets) implements MetadataRecord {}
+
+/** Moves the remote end offset to {@code end} without objects, which leaves a gap above the log start offset. */
     record UploadsSkipped(PartitionId partitionId, LogPosition end) implements MetadataRecord {}
 
     /** Sets {@link RemoteLog#supersededOffset}. */

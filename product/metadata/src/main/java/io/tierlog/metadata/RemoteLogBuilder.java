@@ -225,7 +225,16 @@ final class RemoteLogBuilder {
         supersededOffset = 0;
     }
 
-    void deleteAllObjects() {
+    void discardObject(OffsetRange offsets) {
+gaps = Stream.concat(gaps.stream(), Stream.of(offsets)).sorted(Comparator.comparingLong(OffsetRange::startOffset)).toList();
+if (offsets.endOffset() > supersededOffset) {
+holeEndOffset = Math.max(holeEndOffset, offsets.endOffset());
+lostEndOffset = Math.max(lostEndOffset, offsets.endOffset());
+lostUploadEndOffset = Math.max(lostUploadEndOffset, offsets.endOffset());
+}
+}
+
+void deleteAllObjects() {
         abortUploads(_ -> true);
         removeEntriesBelow(Long.MAX_VALUE, Reason.TOPIC_DELETED);
         detachedSegments.forEach(

@@ -29,8 +29,8 @@ import picocli.CommandLine.Option;
 
 @Command(
         name = "partition",
-        description = "Rebalance partitions, recover read-only ones, or export the records that a recovery skipped.",
-        subcommands = {RebalanceCommand.class, PartitionCommand.Recover.class, ExportCommand.class})
+        description = "Rebalance partitions, recover read-only ones, export the records that a recovery skipped, or give up lost ones.",
+        subcommands = {RebalanceCommand.class, PartitionCommand.Recover.class, ExportCommand.class, DiscardCommand.class})
 public final class PartitionCommand {
     private PartitionCommand() {}
 

@@ -68,7 +68,8 @@ public final class MetadataCodec {
             ControllerRequest.@Nullable CreatedTopic topic,
             @Nullable OffsetRange offsets,
             @Nullable PartitionCopies copies,
-            @Nullable TailStream tailStream) {}
+            @Nullable TailStream tailStream,
+@AddedField ControllerRequest.@Nullable DiscardedTail discardedTail) {}
 
     /** Smile's end marker yields no token, on which Jackson's deserializers can loop forever inside a value. */
     private static final class CompleteValueParser extends JsonParserDelegate {
@@ -114,20 +115,21 @@ public final class MetadataCodec {
     public static byte[] encodeResult(Object result) {
         return encodeValue(
                 switch (result) {
-                    case ControllerRequest.Done _ -> new Result(null, null, null, null, null);
-                    case ControllerRequest.ProducerIdBlock block -> new Result(block, null, null, null, null);
-                    case ControllerRequest.CreatedTopic topic -> new Result(null, topic, null, null, null);
-                    case OffsetRange offsets -> new Result(null, null, offsets, null, null);
-                    case PartitionCopies copies -> new Result(null, null, null, copies, null);
-                    case TailStream stream -> new Result(null, null, null, null, stream);
-                    default -> throw new IllegalArgumentException("Not the result of a request: " + result.getClass());
+                    case ControllerRequest.Done _ -> new Result(null, null, null, null, null, null);
+                    case ControllerRequest.ProducerIdBlock block -> new Result(block, null, null, null, null, null);
+                    case ControllerRequest.CreatedTopic topic -> new Result(null, topic, null, null, null, null);
+                    case OffsetRange offsets -> new Result(null, null, offsets, null, null, null);
+                    case PartitionCopies copies -> new Result(null, null, null, copies, null, null);
+                    case TailStream stream -> new Result(null, null, null, null, stream, null);
+                    case ControllerRequest.DiscardedTail tail -> new Result(null, null, null, null, null, tail);
+default -> throw new IllegalArgumentException("Not the result of a request: " + result.getClass());
                 });
     }
 
     public static Object decodeResult(byte[] bytes) {
         Result result = decodeValue(bytes, Result.class);
         return Stream.<@Nullable Object>of(
-                        result.producerIds(), result.topic(), result.offsets(), result.copies(), result.tailStream())
+                        result.producerIds(), result.topic(), result.offsets(), result.copies(), result.tailStream(), result.discardedTail())
                 .filter(Objects::nonNull)
                 .findFirst()
                 .orElseGet(ControllerRequest.Done::new);

@@ -244,7 +244,11 @@ public final class EntryBuilder {
             case ControllerRequest.RecoverPartition recover -> {
                 return recovery.recoverPartition(recover);
             }
-            case ControllerRequest.ReadBarrier _, ControllerRequest.ConfirmSnapshot _ -> {}
+            case ControllerRequest.DiscardObject discard -> new DiscardDecisions(entry, elections).discardObject(discard);
+case ControllerRequest.DiscardTail discard -> {
+return new DiscardDecisions(entry, elections).discardTail(discard);
+}
+case ControllerRequest.ReadBarrier _, ControllerRequest.ConfirmSnapshot _ -> {}
             case ControllerRequest.DescribeCopies describe -> {
                 return recovery.describeCopies(describe.partitionId());
             }

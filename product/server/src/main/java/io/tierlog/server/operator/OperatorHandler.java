@@ -1,5 +1,6 @@
 package io.tierlog.server.operator;
 
+import io.tierlog.common.OffsetRange;
 import io.tierlog.broker.LogService;
 import io.tierlog.common.PartitionId;
 import io.tierlog.common.RequestException;
@@ -107,7 +108,11 @@ public final class OperatorHandler implements OperatorDispatcher.Handler {
 Boolean.TRUE.equals(recover.keepUnproven()),
                                         Boolean.TRUE.equals(recover.skipUnreadable()))
                                 .withRequester(requester));
-            case OperatorRequest.ListRetainedFiles list -> export.listFiles(permissions, list);
+            case OperatorRequest.DiscardObject(String topic, int partitionIndex, long startOffset, long endOffset) ->
+callForPartition(topic, partitionIndex, partitionId -> new ControllerRequest.DiscardObject(partitionId, new OffsetRange(startOffset, endOffset)).withRequester(requester)).thenApply(_ -> true);
+case OperatorRequest.DiscardTail(String topic, int partitionIndex, boolean validateOnly) ->
+callForPartition(topic, partitionIndex, partitionId -> new ControllerRequest.DiscardTail(partitionId, validateOnly).withRequester(requester));
+case OperatorRequest.ListRetainedFiles list -> export.listFiles(permissions, list);
             case OperatorRequest.ReadRetainedFile read -> export.readChunk(permissions, read);
         };
     }

@@ -1,5 +1,6 @@
 package io.tierlog.server.operator;
 
+import io.tierlog.metadata.rpc.ControllerRequest;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.tierlog.common.OffsetRange;
 import io.tierlog.metadata.Hold;
@@ -118,7 +119,13 @@ public sealed interface OperatorRequest<R> {
     /** Describes what the bucket and the running brokers hold of a partition without a writable leader. Any broker answers it. */
     record DescribeCopies(String topic, int partitionIndex) implements OperatorRequest<PartitionCopies> {}
 
-    /** Resumes a read-only partition after its longest surviving log, and returns the skipped offsets. Any broker answers it. */
+    /** Turns the offsets of one segment object, as {@link VerifyChain} has reported them, into a gap. Any broker answers it with true. */
+record DiscardObject(String topic, int partitionIndex, long startOffset, long endOffset) implements OperatorRequest<Boolean> {}
+
+/** Gives up the records inside a partition's gaps that tail objects hold. Any broker answers it. */
+record DiscardTail(String topic, int partitionIndex, boolean validateOnly) implements OperatorRequest<ControllerRequest.DiscardedTail> {}
+
+/** Resumes a read-only partition after its longest surviving log, and returns the skipped offsets. Any broker answers it. */
     record RecoverPartition(
             String topic,
             int partitionIndex,

@@ -214,7 +214,7 @@ final class HealthCheck {
                                             name,
                                             tiering.damagedObjects().size(),
                                             tiering.damagedObjects().getFirst()),
-                            "The scrubber repairs them from local copies, and logs why it cannot. Then run 'tierlog verify', and restore the objects in the bucket."));
+                            "The scrubber repairs them from local copies, and logs why it cannot. Then run 'tierlog verify', and restore the objects in the bucket, or give them up with 'tierlog partition discard'."));
         }
     }
 

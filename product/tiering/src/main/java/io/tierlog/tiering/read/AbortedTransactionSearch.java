@@ -56,7 +56,12 @@ final class AbortedTransactionSearch {
     private CompletableFuture<Void> searchEntries(List<RemoteSegment> entries) {
         CompletableFuture<Void> loads = CompletableFuture.completedFuture(null);
         for (RemoteSegment entry : entries) {
-            RemoteSegment previous = previousEntry;
+            // Only a later object shows which transactions have ended in a discarded one, so without one its aborts fail the search.
+if (chain.remoteLog().isDiscarded(entry)
+&& chain.remoteLog().skipGaps(entry.endOffset()) < chain.remoteLog().endOffset()) {
+continue;
+}
+RemoteSegment previous = previousEntry;
             previousEntry = entry;
             // Entries are compacted in offset order, so no aborted record precedes a compacted one.
             if (previous != null && previous.endOffset() < entry.startOffset() && !entry.isCompacted()) {

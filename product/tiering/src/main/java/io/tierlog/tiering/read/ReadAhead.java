@@ -134,8 +134,8 @@ final class ReadAhead {
             CompletableFuture<List<RemoteSegment>> entries =
                     catalog.loadEntries(read.chain(), offset, read.clientKey());
             RemoteSegment segment = entries.isDone() ? RemoteChain.findEntry(entries.resultNow(), offset) : null;
-            if (segment == null) {
-                break;
+            if (segment == null || read.chain().remoteLog().isDiscarded(segment)) {
+break;
             }
             long startPosition = position - segmentPosition;
             if (startPosition < segment.sizeBytes()) {

@@ -119,7 +119,7 @@ final class RemoteTimestampSearch {
     private List<Node> createTopNodes() {
         return Stream.concat(
                         chain.remoteLog().pages().stream().map(this::createPageNode),
-                        chain.remoteLog().segments().stream().map(this::createSegmentNode))
+                        createSegmentNodes(chain.remoteLog().segments()).stream())
                 .toList();
     }
 
@@ -128,12 +128,15 @@ final class RemoteTimestampSearch {
                 new OffsetRange(page.startOffset(), page.endOffset()),
                 page.maxTimestamp(),
                 () -> catalog.loadPage(chain, page, CLIENT_KEY)
-                        .thenApply(entries ->
-                                entries.stream().map(this::createSegmentNode).toList()),
+                        .thenApply(this::createSegmentNodes),
                 null);
     }
 
-    private Node createSegmentNode(RemoteSegment segment) {
+    private List<Node> createSegmentNodes(List<RemoteSegment> entries) {
+return entries.stream().filter(entry -> !chain.remoteLog().isDiscarded(entry)).map(this::createSegmentNode).toList();
+}
+
+private Node createSegmentNode(RemoteSegment segment) {
         return new Node(
                 new OffsetRange(segment.startOffset(), segment.endOffset()),
                 segment.maxTimestamp(),
@@ -157,8 +160,10 @@ final class RemoteTimestampSearch {
                 < Math.min(node.offsets().endOffset(), range.endOffset());
     }
 
-    private boolean isInsideRange(Node node) {
+    /** The maximum of a page with a gap may be that of a discarded object. */
+private boolean isInsideRange(Node node) {
         return range.startOffset() <= node.offsets().startOffset()
-                && node.offsets().endOffset() <= range.endOffset();
+                && node.offsets().endOffset() <= range.endOffset()
+&& chain.remoteLog().gaps().stream().noneMatch(gap -> node.offsets().containsOffset(gap.startOffset()));
     }
 }

@@ -184,7 +184,11 @@ public final class ReplicaReader {
                     long endOffset = remoteLog.segments().isEmpty()
                             ? remoteLog.pages().getLast().endOffset()
                             : remoteLog.segments().getLast().endOffset();
-                    return coldReads.readProducerSnapshot(replica.getChain(), endOffset - 1);
+                    // An operator may have given up the last objects.
+long offset = remoteLog.findOffsetBefore(endOffset);
+return offset < remoteLog.getRetainedStartOffset()
+? CompletableFuture.completedFuture(new byte[0])
+: coldReads.readProducerSnapshot(replica.getChain(), offset);
                 },
                 _ -> {});
     }

@@ -144,7 +144,7 @@ final class ChainStep {
                     || entry.startOffset() >= limitOffset) {
                 break;
             }
-            if (entry.endOffset() > startOffset) {
+            if (entry.endOffset() > startOffset && !chain.remoteLog().isDiscarded(entry)) {
                 selectedEntries.add(entry);
                 sizeBytes += entry.sizeBytes();
             }

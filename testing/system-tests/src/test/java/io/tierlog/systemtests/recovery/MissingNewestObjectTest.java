@@ -1,6 +1,6 @@
 package io.tierlog.systemtests.recovery;
 
-import static io.tierlog.simulatedio.ExpectedFailures.assertPromise;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tierlog.cli.cluster.NodeName;
 import io.tierlog.simulatedio.ExpectedFailure;
@@ -23,8 +23,7 @@ class MissingNewestObjectTest {
     final TestCluster cluster = new TestCluster().setControllerCount(1);
 
     @Test
-    @ExpectedFailure("A missing newest object leaves a partition unwritable")
-    void acceptsWritesAfterTheOperatorHasDeletedTheMissingRecords() throws Exception {
+    void acceptsWritesAfterTheOperatorHasDiscardedTheObject() throws Exception {
         TestClients clients = cluster.start();
         clients.createTopic(new NewTopic(PARTITION.topic(), 1, (short) 3));
         for (String value : List.of("first", "second")) {
@@ -40,9 +39,13 @@ class MissingNewestObjectTest {
                 "status names key=" + newestKey,
                 () -> cluster.runCommand("status").stdout().contains(newestKey));
 
-        assertPromise(() -> Conditions.waitUntil("DeleteRecords and a write succeed", Duration.ofSeconds(20), () -> {
-            RecoveryData.giveUpRecords(cluster, PARTITION, 2);
-            return clients.produceValues(PARTITION, List.of("third")).getFirst() >= 2;
-        }));
-    }
+RecoveryData.discardObject(cluster, PARTITION, 0, true).requireExitCode(1);
+assertThat(RecoveryData.discardObject(cluster, PARTITION, 1, false).requireExitCode(2).stderr()).contains(newestKey, "offsets 1 to 1");
+RecoveryData.discardObject(cluster, PARTITION, 1, true).requireSuccess();
+
+assertThat(clients.produceValues(PARTITION, List.of("third"))).containsExactly(2L);
+assertThat(cluster.runCommand("consume", "--topic=events").requireSuccess().stdout().lines()).containsExactly("first", "third");
+cluster.runCommand("verify", "--topic=events").requireSuccess();
+Conditions.waitUntil("status no longer names key=" + newestKey, () -> !cluster.runCommand("status").stdout().contains(newestKey));
+}
 }

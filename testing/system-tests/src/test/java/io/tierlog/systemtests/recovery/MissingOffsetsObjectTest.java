@@ -29,8 +29,7 @@ class MissingOffsetsObjectTest {
     final TestCluster cluster = new TestCluster().setControllerCount(1);
 
     @Test
-    @ExpectedFailure("A missing object of __consumer_offsets blocks its groups")
-    void acceptsCommitsAfterTheOperatorHasDeletedTheMissingRecords() throws Exception {
+    void acceptsCommitsAfterTheOperatorHasDiscardedTheObject() throws Exception {
         TestClients clients = cluster.start();
         clients.createTopic(new NewTopic(PARTITION.topic(), 1, (short) 3));
         for (long offset = 1; offset <= 2; offset++) {
@@ -47,15 +46,12 @@ class MissingOffsetsObjectTest {
         cluster.eraseNodes(cluster.listNodes(NodeName.Kind.BROKER));
         cluster.startNodes();
 
-        assertPromise(() -> Conditions.waitUntil("the group commits", Duration.ofSeconds(25), () -> {
-            boolean committed = tryCommitOffset(3, Duration.ofSeconds(8));
-            if (!committed) {
-                RecoveryData.giveUpRecords(
-                        cluster, offsetsPartition, secondKey.upload().startOffset());
-            }
-            return committed;
-        }));
-    }
+assertThat(tryCommitOffset(3, Duration.ofSeconds(3))).isFalse();
+RecoveryData.discardObject(cluster, offsetsPartition, 0, true).requireSuccess();
+
+assertThat(clients.getAdmin().listConsumerGroupOffsets("billing").partitionsToOffsetAndMetadata().get().get(PARTITION).offset()).isEqualTo(2);
+assertThat(tryCommitOffset(3, Conditions.TIMEOUT)).isTrue();
+}
 
     private boolean tryCommitOffset(long offset, Duration timeout) throws IOException {
         try (var consumer =

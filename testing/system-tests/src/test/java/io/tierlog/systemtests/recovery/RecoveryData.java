@@ -69,16 +69,9 @@ final class RecoveryData {
                 .toList();
     }
 
-    /** Runs {@code partition recover}, which may find nothing to do, and deletes the records below {@code endOffset}. */
-    static void giveUpRecords(TestCluster cluster, TopicPartition partition, long endOffset) throws Exception {
-        cluster.runCommand("partition", "recover", "--all", "--accept-data-loss");
-        cluster.getClients()
-                .getAdmin()
-                .deleteRecords(
-                        Map.of(partition, RecordsToDelete.beforeOffset(endOffset)),
-                        new DeleteRecordsOptions().timeoutMs(10_000))
-                .all()
-                .get();
+    /** Runs {@code partition discard} for the object with {@code offset}. */
+    static CommandResult discardObject(TestCluster cluster, TopicPartition partition, long offset, boolean isConfirmed) throws Exception {
+        return cluster.runCommand("partition", "discard", "--topic=" + partition.topic(), "--partition=" + partition.partition(), "--object-at=" + offset, "--accept-data-loss=" + isConfirmed);
     }
 
     static CommandResult restoreCluster(TestCluster cluster) throws IOException, InterruptedException {
