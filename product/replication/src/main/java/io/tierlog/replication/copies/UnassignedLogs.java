@@ -1,5 +1,7 @@
 package io.tierlog.replication.copies;
 
+import java.util.UUID;
+import io.tierlog.metadata.RestoreState;
 import io.tierlog.common.PartitionId;
 import io.tierlog.metadata.MetadataImage;
 import io.tierlog.metadata.Partition;
@@ -60,7 +62,8 @@ public final class UnassignedLogs {
         }
         Entry entry = new Entry(log, CompletableFuture.completedFuture(null));
         entry.awaitsAdoption = partition == null
-                && log.getEndOffset() > log.getStartOffset()
+                && !isRemovedTopic(image, log.getPartitionId().topicId())
+&& log.getEndOffset() > log.getStartOffset()
                 && PartitionState.getGeneration(log.getLastEpoch()) < image.generation();
         if (entry.awaitsAdoption) {
             LOG.warn(
@@ -111,14 +114,19 @@ public final class UnassignedLogs {
             if (!hasOtherCopy(comparison) || !retainSegments(entry, comparison)) {
                 return false;
             }
-        } else if (entry.awaitsAdoption) {
+        } else if (entry.awaitsAdoption && !isRemovedTopic(image, log.getPartitionId().topicId())) {
             return false;
         }
         log.delete();
         return true;
     }
 
-    /**
+    private static boolean isRemovedTopic(MetadataImage image, UUID topicId) {
+RestoreState restore = image.restoreState();
+return restore != null && image.getTopic(topicId) == null && restore.topicIds().contains(topicId);
+}
+
+/**
      * The controller may complete a reassignment before it notices that the remaining replicas are lost. The removal starts a
      * leader epoch, so a leader that has recorded the current one has run since.
      */

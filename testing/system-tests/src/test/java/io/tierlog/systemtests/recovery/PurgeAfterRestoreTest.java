@@ -26,7 +26,6 @@ class PurgeAfterRestoreTest {
     final TestCluster cluster = new TestCluster().setControllerCount(1);
 
     @Test
-    @ExpectedFailure("After a restore, a broker that missed a purge keeps the records")
     void brokerErasesThePurgedTopicWhenItStarts() throws Exception {
         TestClients clients = cluster.start();
         clients.createTopic(new NewTopic(PARTITION.topic(), 1, (short) 3));
@@ -44,8 +43,8 @@ class PurgeAfterRestoreTest {
                 .requireSuccess();
         cluster.startNodes(STOPPED_BROKER);
 
-        assertPromise(() -> Conditions.waitUntil(
-                STOPPED_BROKER + " has no segment file", Duration.ofSeconds(30), () -> !hasSegmentFile()));
+        Conditions.waitUntil(
+                STOPPED_BROKER + " has no segment file", Duration.ofSeconds(30), () -> !hasSegmentFile());
     }
 
     private boolean hasSegmentFile() throws IOException {
