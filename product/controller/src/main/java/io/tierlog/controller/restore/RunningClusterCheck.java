@@ -1,5 +1,11 @@
 package io.tierlog.controller.restore;
 
+import io.tierlog.common.Endpoint;
+import java.net.SocketTimeoutException;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.util.TreeMap;
+import java.util.Map;
 import io.tierlog.common.config.NodeConfig;
 import io.tierlog.controller.bucket.BucketMonitor;
 import io.tierlog.controller.bucket.MetadataBucket;
@@ -21,11 +27,14 @@ final class RunningClusterCheck {
 
     private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
 
-    private RunningClusterCheck() {}
+    private static final int CONNECTION_TIMEOUT_MS = 1000;
 
-    /** Queries the configured controllers. That finds those which have no quorum or cannot reach the store. */
+private RunningClusterCheck() {}
+
+    /** Queries the configured controllers. That finds those which are paused, have no quorum or cannot reach the store. */
     static void requireStoppedControllers(NodeConfig config, UUID clusterId) throws IOException {
-        try (SystemEnvironment system = SystemEnvironment.create(NodeSecurity.load(config.security()))) {
+        Map<Integer, Endpoint> silentControllers = new TreeMap<>(config.controllers());
+try (SystemEnvironment system = SystemEnvironment.create(NodeSecurity.load(config.security()))) {
             for (MemberReport report : new QuorumClient(
                             system.getEnvironment(), config.controllers().values())
                     .fetchReports()) {
@@ -33,10 +42,31 @@ final class RunningClusterCheck {
                     throw createRefusal(
                             clusterId,
                             "the controller with node.id=%d answers and has a metadata log".formatted(report.nodeId()));
-                }
-            }
-        }
-    }
+}
+silentControllers.remove(report.nodeId());
+}
+}
+for (Map.Entry<Integer, Endpoint> controller : silentControllers.entrySet()) {
+if (keepsConnectionOpen(controller.getValue())) {
+throw createRefusal(clusterId, "a process listens at the address %s of the controller with node.id=%d, but does not answer. It may be paused, while the brokers accept writes".formatted(controller.getValue(), controller.getKey()));
+}
+}
+}
+
+/** The kernel accepts connections for a paused process. A proxy without a backend closes them. */
+private static boolean keepsConnectionOpen(Endpoint address) {
+try (Socket socket = new Socket()) {
+socket.connect(new InetSocketAddress(address.host(), address.port()), CONNECTION_TIMEOUT_MS);
+socket.setSoTimeout(CONNECTION_TIMEOUT_MS);
+try {
+return socket.getInputStream().read() >= 0;
+} catch (SocketTimeoutException _) {
+return true;
+}
+} catch (IOException _) {
+return false;
+}
+}
 
     /** Writes a probe, which an active controller deletes. That finds it wherever it runs, and needs no clock. */
     static void requireUnansweredProbe(ObjectStore store, UUID clusterId) throws IOException, InterruptedException {

@@ -76,7 +76,6 @@ class RecoveryCommandIssuesTest extends DiskSwapFixture {
     }
 
     @Test
-    @ExpectedFailure("restore does not notice running brokers whose controllers are paused")
     void refusesARestoreWhileBrokersAcknowledgeWrites(@TempDir Path directory) throws Exception {
         startCluster(3);
         produceValues(1);
@@ -100,6 +99,6 @@ class RecoveryCommandIssuesTest extends DiskSwapFixture {
 
         CommandResult result = Programs.runTierlog("restore", "--config", configFile.toString());
 
-        assertPromise("but was: 0", () -> result.requireExitCode(1));
+        assertThat(result.requireExitCode(1).stderr()).contains("It may be paused");
     }
 }
