@@ -9,4 +9,5 @@
   Cutting always was rejected: after the loss of the controllers and one disk, it would put acknowledged records into the gap although the other disks exclude a later leader.
 - **Test.** `RestoreIssuesTest.servesNoOtherRecordAtAnOffsetThatWasRead` failed before the fix. The simulated operator no longer chooses the option from the true history.
 - **Cost.** With that many missing disks, the records of the last 20 to 40 ms before the crash are only exportable by default, also acknowledged ones, unless a tail object has them.
+  In `SurvivingDiskTest.recoveryKeepsTheOnlyLogThatSurvivesARestore` that was 56 of 1,000 records, so the test now gives `--keep-unproven`.
 - **What remains.** The count misses a disk that returns as an old copy, and a lost broker that neither the snapshot nor any surviving disk knows. `--proven-only` covers both.

@@ -42,7 +42,10 @@ public final class PartitionCommand {
     static final class Recover extends ClientCommand {
         private static final Duration PROGRESS_TIMEOUT = Duration.ofSeconds(60);
 
-        @Option(names = "--topic", order = 0, paramLabel = "NAME", description = "The topic.")
+        /** A partition whose replicas stay down becomes read-only after 10 s. */
+private static final Duration ELECTION_TIMEOUT = Duration.ofSeconds(15);
+
+@Option(names = "--topic", order = 0, paramLabel = "NAME", description = "The topic.")
         @Nullable
         String topic;
 
@@ -131,7 +134,11 @@ if (allPartitions && partitionIndex == null) {
         /** A refused partition does not prevent the recovery of the others. */
         private void recoverAllPartitions(OperatorClient client) throws IOException, InterruptedException {
             Map<TopicPartition, OffsetRange> plannedGaps = new LinkedHashMap<>();
-            Map<TopicPartition, PartitionEntry> initialEntries = findPartitions(client, PartitionEntry::readOnly);
+Predicate<PartitionEntry> hasNoLeader = partition -> partition.leaderId() == PartitionState.NO_LEADER;
+Polling.waitUntil(ELECTION_TIMEOUT, () -> findPartitions(client, hasNoLeader).isEmpty());
+Map<TopicPartition, PartitionEntry> initialEntries = findPartitions(client, hasNoLeader.or(PartitionEntry::readOnly));
+List<TopicPartition> leaderlessPartitions = initialEntries.entrySet().stream().filter(entry -> hasNoLeader.test(entry.getValue())).map(Map.Entry::getKey).toList();
+leaderlessPartitions.forEach(initialEntries::remove);
             List<TopicPartition> readOnlyPartitions = List.copyOf(initialEntries.keySet());
             showCopies(client, readOnlyPartitions);
             for (TopicPartition partition : readOnlyPartitions) {
@@ -150,7 +157,10 @@ if (allPartitions && partitionIndex == null) {
             if (results.size() < readOnlyPartitions.size()) {
                 throw new CommandException("Only %d of %d read-only partitions were recovered"
                         .formatted(results.size(), readOnlyPartitions.size()));
-            }
+}
+if (!leaderlessPartitions.isEmpty()) {
+throw new CommandException("%d partitions have no leader and cannot be recovered yet, among them %s. Start the brokers with their replicas, check the store in 'tierlog status', and run this command again".formatted(leaderlessPartitions.size(), leaderlessPartitions.getFirst()));
+}
         }
 
         /** Prints the copies, and ends the command unless the recovery is confirmed. */

@@ -1,5 +1,6 @@
 package io.tierlog.metadata.codec;
 
+import io.tierlog.common.format.AddedField;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
