@@ -151,7 +151,9 @@ final class ImageBuilder {
                 changeRemoteLog(partitionId, log -> log.recordGap(gap, isHole, skipsTailObjects));
                 unpublishedGaps = unpublishedGaps.plus(partitionId, new UnpublishedGap(gap, position.index()));
             }
-            case MetadataRecord.ObjectDiscarded discarded ->
+            case MetadataRecord.PlaceholderReplaced replaced ->
+changeRemoteLog(replaced.partitionId(), log -> log.replacePlaceholder(replaced.entries()));
+case MetadataRecord.ObjectDiscarded discarded ->
 changeRemoteLog(discarded.partitionId(), log -> log.discardObject(discarded.offsets()));
 case MetadataRecord.UploadsSkipped skipped ->
                 changeRemoteLog(skipped.partitionId(), log -> log.skipUploads(skipped.end()));

@@ -106,7 +106,10 @@ public sealed interface MetadataRecord {
             OffsetRange gap,
             @AddedField boolean isHole) implements MetadataRecord {}
 
-    /** Adds a gap over one entry of the chain. The entry stays until it expires, but nothing reads it. */
+    /** Replaces the recent placeholder that starts where {@code entries} do. They cover the same offsets. */
+record PlaceholderReplaced(PartitionId partitionId, List<RemoteSegment> entries) implements MetadataRecord {}
+
+/** Adds a gap over one entry of the chain. The entry stays until it expires, but nothing reads it. */
 record ObjectDiscarded(PartitionId partitionId, OffsetRange offsets) implements MetadataRecord {}
 
 /** Moves the remote end offset to {@code end} without objects, which leaves a gap above the log start offset. */

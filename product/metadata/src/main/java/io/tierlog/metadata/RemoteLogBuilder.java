@@ -225,7 +225,12 @@ final class RemoteLogBuilder {
         supersededOffset = 0;
     }
 
-    void discardObject(OffsetRange offsets) {
+    void replacePlaceholder(List<RemoteSegment> entries) {
+segments = segments.stream().flatMap(segment -> segment.startOffset() == entries.getFirst().startOffset() ? entries.stream() : Stream.of(segment)).toList();
+removeEntriesBelow(retainedStartOffset, Reason.EXPIRED);
+}
+
+void discardObject(OffsetRange offsets) {
 gaps = Stream.concat(gaps.stream(), Stream.of(offsets)).sorted(Comparator.comparingLong(OffsetRange::startOffset)).toList();
 if (offsets.endOffset() > supersededOffset) {
 holeEndOffset = Math.max(holeEndOffset, offsets.endOffset());

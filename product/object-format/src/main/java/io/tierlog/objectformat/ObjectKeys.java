@@ -40,15 +40,18 @@ public final class ObjectKeys {
                 .toList();
     }
 
-    public static String formatKey(UUID clusterId, PartitionId partitionId, OpenUpload upload) {
+    /** Returns the prefixes that together cover the keys of a partition's objects that start at {@code startOffset}. */
+public static List<String> listOffsetPrefixes(UUID clusterId, PartitionId partitionId, long startOffset) {
+return listHashPrefixes(clusterId).stream().map(prefix -> prefix + formatPosition(partitionId, startOffset)).toList();
+}
+
+public static String formatKey(UUID clusterId, PartitionId partitionId, OpenUpload upload) {
         return String.format(
                 Locale.ROOT,
-                "%s%02x/%s_%d_%019d_%d_%s.%s",
+                "%s%02x/%s%d_%s.%s",
                 formatClusterPrefix(clusterId),
                 upload.objectId().getLeastSignificantBits() & 0xff,
-                partitionId.topicId(),
-                partitionId.index(),
-                upload.startOffset(),
+                formatPosition(partitionId, upload.startOffset()),
                 upload.uploaderEpoch(),
                 upload.objectId(),
                 formatSuffix(upload.kind()));
@@ -89,7 +92,11 @@ public final class ObjectKeys {
         }
     }
 
-    private static String formatSuffix(OpenUpload.Kind kind) {
+    private static String formatPosition(PartitionId partitionId, long startOffset) {
+return String.format(Locale.ROOT, "%s_%d_%019d_", partitionId.topicId(), partitionId.index(), startOffset);
+}
+
+private static String formatSuffix(OpenUpload.Kind kind) {
         return switch (kind) {
             case SEGMENT -> "segment";
             case MANIFEST_PAGE -> "page";

@@ -57,7 +57,8 @@ public final class BucketJobs {
     private final TailSealer tailSealer;
     private final TailDeletionJob tailDeletionJob;
     private final AbortedUploadSearch abortedUploadSearch;
-    private final GenerationCheck generationCheck;
+    private final PlaceholderSearch placeholderSearch;
+private final GenerationCheck generationCheck;
 
     private final Host host;
 
@@ -107,13 +108,15 @@ public final class BucketJobs {
                 publisher,
                 () -> new Backoff(Duration.ofMillis(20), Duration.ofMillis(200), environment.random()));
 
-        this.abortedUploadSearch = new AbortedUploadSearch(loop, store, host, backoffFactory);
+        this.placeholderSearch = new PlaceholderSearch(loop, store, host);
+this.abortedUploadSearch = new AbortedUploadSearch(loop, store, host, backoffFactory);
     }
 
     public void start() {
         publisher.start();
         deletionJob.runBatch();
         monitor.start();
+placeholderSearch.start();
         tailSealer.sealAbandonedStreams();
         tailDeletionJob.sweepDueStreams();
         probeStore();

@@ -219,6 +219,11 @@ public final class EntryBuilder {
         detachedSegments.keepAbortedSegments(partitionId, segments);
     }
 
+/** Replaces the placeholder of {@code segment}, if the recent entries have one. */
+public void replacePlaceholder(PartitionId partitionId, RemoteSegment segment) {
+detachedSegments.replacePlaceholder(partitionId, segment);
+}
+
     /** Resumes the recovered partitions whose gaps are in the bucket, in the snapshot at {@code snapshotIndex}. */
     public void confirmSnapshot(long snapshotIndex) {
         recovery.confirmSnapshot(snapshotIndex);

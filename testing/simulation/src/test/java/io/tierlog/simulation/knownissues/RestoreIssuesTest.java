@@ -78,7 +78,6 @@ class RestoreIssuesTest extends KnownIssueFixture {
     }
 
     @Test
-    @ExpectedFailure("The placeholder of an object that was missing during a restore ignores the object's return")
     void servesAnObjectThatIsPutBackAfterARestore() {
         PartitionId orders =
                 createTopic("orders", FIRST_BROKERS, Map.of("segment.ms", "1000", "local.retention.ms", "1"));
@@ -107,7 +106,7 @@ class RestoreIssuesTest extends KnownIssueFixture {
 
         Map<Long, String> values = consumeValues(orders);
         assertThat(values).containsValue("first");
-        assertPromise(() -> assertThat(values.values()).containsExactlyElementsOf(expectedValues));
+        assertThat(values.values()).containsExactlyElementsOf(expectedValues);
     }
 
     @Test
