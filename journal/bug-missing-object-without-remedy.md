@@ -7,7 +7,7 @@
 - **Fix.** `partition discard --object-at` reads the object again, shows its offsets, and with `--accept-data-loss` records exactly those as a gap. That also serves for the placeholder of a restore. The entry stays in the
   chain, so no manifest page is rewritten; fetches, searches, compaction, `verify` and the scrubber pass over it. A leader takes the producer state from the previous object.
 - **Test.** `MissingNewestObjectTest` and `MissingOffsetsObjectTest` were expected failures that tried DeleteRecords; they now use the command, and also require the other records. `DiscardedObjectTest` covers
-  the first, the last and a paged object. Compaction, searches by time and aborted transactions across such a gap have no test of their own.
+  the first, the last and a paged object. `DiscardedObjectReadTest` and `TransactionGapTest` cover compaction, searches by time and transactions across such a gap.
   The tester's scripts know no such command, so copies that call it were run.
 - **Cost.** One new command. The operator has to act.
 - **What remains.** A lost manifest page can be given up only with DeleteRecords.

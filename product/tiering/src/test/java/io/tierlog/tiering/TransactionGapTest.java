@@ -2,6 +2,8 @@ package io.tierlog.tiering;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import io.netty.buffer.Unpooled;
 import io.tierlog.common.OffsetRange;
 import io.tierlog.common.transaction.AbortedTransaction;
@@ -57,8 +59,22 @@ class TransactionGapTest {
         assertThat(fixture.leader.getMetric("transaction_outcomes_lost_total")).isOne();
     }
 
-    private List<AbortedTransaction> readAbortedTransactions(PartitionTiering tiering, long offset) {
-        var result = fixture.simulation.await(tiering.readStableBatches(offset, 12, 4096, true, "reader"));
+    @ParameterizedTest
+@ValueSource(booleans = {false, true})
+void keepsTheOutcomeOfATransactionWhoseMarkerIsInADiscardedObject(boolean committed) {
+appendTransaction(1, 0);
+closeSegment();
+appendMarker(1, committed);
+closeSegment();
+fixture.appendRecord(0, 1);
+closeSegment();
+fixture.discardObject(0, 1);
+
+assertThat(readAbortedTransactions(fixture.leader.tieredLogs.getFirst(), 0)).hasSize(committed ? 0 : 1);
+}
+
+private List<AbortedTransaction> readAbortedTransactions(PartitionTiering tiering, long offset) {
+var result = fixture.simulation.await(tiering.readStableBatches(offset, fixture.getRemoteLog(0).endOffset(), 4096, true, "reader"));
         result.discardBatches();
         return result.getAbortedTransactions();
     }
