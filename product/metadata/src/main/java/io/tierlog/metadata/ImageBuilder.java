@@ -152,10 +152,10 @@ final class ImageBuilder {
                 unpublishedGaps = unpublishedGaps.plus(partitionId, new UnpublishedGap(gap, position.index()));
             }
             case MetadataRecord.PlaceholderReplaced replaced ->
-changeRemoteLog(replaced.partitionId(), log -> log.replacePlaceholder(replaced.entries()));
-case MetadataRecord.ObjectDiscarded discarded ->
-changeRemoteLog(discarded.partitionId(), log -> log.discardObject(discarded.offsets()));
-case MetadataRecord.UploadsSkipped skipped ->
+                changeRemoteLog(replaced.partitionId(), log -> log.replacePlaceholder(replaced.entries()));
+            case MetadataRecord.ObjectDiscarded discarded ->
+                changeRemoteLog(discarded.partitionId(), log -> log.discardObject(discarded.offsets()));
+            case MetadataRecord.UploadsSkipped skipped ->
                 changeRemoteLog(skipped.partitionId(), log -> log.skipUploads(skipped.end()));
             case MetadataRecord.RecordsSuperseded superseded ->
                 changeRemoteLog(superseded.partitionId(), log -> log.supersedeRecords(superseded.supersededOffset()));
@@ -171,8 +171,8 @@ case MetadataRecord.UploadsSkipped skipped ->
             case MetadataRecord.DirectoryReturned returned ->
                 restoreState = Objects.requireNonNull(restoreState).withFirstStart(returned);
             case MetadataRecord.TopicNameConfirmed(UUID topicId) ->
-restoreState = Objects.requireNonNull(restoreState).withNameGeneration(topicId, generation);
-case MetadataRecord.DeletionsConfirmed confirmed ->
+                restoreState = Objects.requireNonNull(restoreState).withNameGeneration(topicId, generation);
+            case MetadataRecord.DeletionsConfirmed confirmed ->
                 confirmed.deletionIds().forEach(this::confirmDeletion);
             case MetadataRecord.TailRecord change -> tail = tail.applyRecord(change, position.index());
             case MetadataRecord.DeletionEnabled _ -> deletionQueue = deletionQueue.withEnabled(true);

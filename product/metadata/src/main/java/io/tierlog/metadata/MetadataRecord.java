@@ -107,12 +107,12 @@ public sealed interface MetadataRecord {
             @AddedField boolean isHole) implements MetadataRecord {}
 
     /** Replaces the recent placeholder that starts where {@code entries} do. They cover the same offsets. */
-record PlaceholderReplaced(PartitionId partitionId, List<RemoteSegment> entries) implements MetadataRecord {}
+    record PlaceholderReplaced(PartitionId partitionId, List<RemoteSegment> entries) implements MetadataRecord {}
 
-/** Adds a gap over one entry of the chain. The entry stays until it expires, but nothing reads it. */
-record ObjectDiscarded(PartitionId partitionId, OffsetRange offsets) implements MetadataRecord {}
+    /** Adds a gap over one entry of the chain. The entry stays until it expires, but nothing reads it. */
+    record ObjectDiscarded(PartitionId partitionId, OffsetRange offsets) implements MetadataRecord {}
 
-/** Moves the remote end offset to {@code end} without objects, which leaves a gap above the log start offset. */
+    /** Moves the remote end offset to {@code end} without objects, which leaves a gap above the log start offset. */
     record UploadsSkipped(PartitionId partitionId, LogPosition end) implements MetadataRecord {}
 
     /** Sets {@link RemoteLog#supersededOffset}. */
@@ -155,9 +155,9 @@ record ObjectDiscarded(PartitionId partitionId, OffsetRange offsets) implements 
     record DirectoryReturned(ReplicaDirectory directory, boolean damaged) implements MetadataRecord {}
 
     /** An operator has deleted or undeleted a restored topic, which no {@link AssignmentSnapshot} of an earlier generation may undo. */
-record TopicNameConfirmed(UUID topicId) implements MetadataRecord {}
+    record TopicNameConfirmed(UUID topicId) implements MetadataRecord {}
 
-record DeletionsConfirmed(List<Long> deletionIds) implements MetadataRecord {}
+    record DeletionsConfirmed(List<Long> deletionIds) implements MetadataRecord {}
 
     record DeletionEnabled() implements MetadataRecord {}
 

@@ -157,22 +157,22 @@ public record RemoteLog(
     }
 
     /** Returns whether an operator has given up the object of {@code entry}, whose offsets are then a gap. */
-public boolean isDiscarded(RemoteSegment entry) {
-return skipGaps(entry.startOffset()) >= entry.endOffset();
-}
+    public boolean isDiscarded(RemoteSegment entry) {
+        return skipGaps(entry.startOffset()) >= entry.endOffset();
+    }
 
-/** Returns the last offset below {@code offset} that is not inside a gap, or -1. */
-public long findOffsetBefore(long offset) {
-long previousOffset = offset - 1;
-for (OffsetRange gap : gaps.reversed()) {
-if (gap.containsOffset(previousOffset)) {
-previousOffset = gap.startOffset() - 1;
-}
-}
-return previousOffset;
-}
+    /** Returns the last offset below {@code offset} that is not inside a gap, or -1. */
+    public long findOffsetBefore(long offset) {
+        long previousOffset = offset - 1;
+        for (OffsetRange gap : gaps.reversed()) {
+            if (gap.containsOffset(previousOffset)) {
+                previousOffset = gap.startOffset() - 1;
+            }
+        }
+        return previousOffset;
+    }
 
-/** Returns the first offset at or after {@code offset} that is not inside a gap. */
+    /** Returns the first offset at or after {@code offset} that is not inside a gap. */
     public long skipGaps(long offset) {
         long nextOffset = offset;
         for (OffsetRange gap : gaps) {

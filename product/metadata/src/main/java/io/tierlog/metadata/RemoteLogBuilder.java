@@ -226,20 +226,26 @@ final class RemoteLogBuilder {
     }
 
     void replacePlaceholder(List<RemoteSegment> entries) {
-segments = segments.stream().flatMap(segment -> segment.startOffset() == entries.getFirst().startOffset() ? entries.stream() : Stream.of(segment)).toList();
-removeEntriesBelow(retainedStartOffset, Reason.EXPIRED);
-}
+        segments = segments.stream()
+                .flatMap(segment -> segment.startOffset() == entries.getFirst().startOffset()
+                        ? entries.stream()
+                        : Stream.of(segment))
+                .toList();
+        removeEntriesBelow(retainedStartOffset, Reason.EXPIRED);
+    }
 
-void discardObject(OffsetRange offsets) {
-gaps = Stream.concat(gaps.stream(), Stream.of(offsets)).sorted(Comparator.comparingLong(OffsetRange::startOffset)).toList();
-if (offsets.endOffset() > supersededOffset) {
-holeEndOffset = Math.max(holeEndOffset, offsets.endOffset());
-lostEndOffset = Math.max(lostEndOffset, offsets.endOffset());
-lostUploadEndOffset = Math.max(lostUploadEndOffset, offsets.endOffset());
-}
-}
+    void discardObject(OffsetRange offsets) {
+        gaps = Stream.concat(gaps.stream(), Stream.of(offsets))
+                .sorted(Comparator.comparingLong(OffsetRange::startOffset))
+                .toList();
+        if (offsets.endOffset() > supersededOffset) {
+            holeEndOffset = Math.max(holeEndOffset, offsets.endOffset());
+            lostEndOffset = Math.max(lostEndOffset, offsets.endOffset());
+            lostUploadEndOffset = Math.max(lostUploadEndOffset, offsets.endOffset());
+        }
+    }
 
-void deleteAllObjects() {
+    void deleteAllObjects() {
         abortUploads(_ -> true);
         removeEntriesBelow(Long.MAX_VALUE, Reason.TOPIC_DELETED);
         detachedSegments.forEach(

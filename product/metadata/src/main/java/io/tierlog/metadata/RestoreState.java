@@ -31,7 +31,7 @@ public record RestoreState(
         int earlierMissingCount,
         @AddedField SortedMap<Integer, Long> earlierIndexes,
         @AddedField List<AssignmentOrigin> earlierOrigins,
-@AddedField SortedMap<UUID, Integer> nameGenerations) {
+        @AddedField SortedMap<UUID, Integer> nameGenerations) {
     public static RestoreState fromSnapshot(MetadataImage snapshot) {
         RestoreState earlier = snapshot.restoreState();
         return new RestoreState(
@@ -45,7 +45,7 @@ public record RestoreState(
                 earlier == null ? 0 : earlier.countMissingDirectories(),
                 earlier == null ? new TreeMap<>() : earlier.collectIndexes(),
                 AssignmentOrigin.listUnconfirmedOrigins(snapshot),
-earlier == null ? new TreeMap<>() : earlier.nameGenerations);
+                earlier == null ? new TreeMap<>() : earlier.nameGenerations);
     }
 
     public static List<ReplicaDirectory> listDirectories(Collection<BrokerRegistration> brokers) {
@@ -83,7 +83,8 @@ earlier == null ? new TreeMap<>() : earlier.nameGenerations);
                 mergeIds(topicIds, adopted.topicIds()),
                 earlierMissingCount,
                 indexes,
-                adopted.earlierOrigins(), nameGenerations);
+                adopted.earlierOrigins(),
+                nameGenerations);
     }
 
     RestoreState withFirstStart(MetadataRecord.DirectoryReturned start) {
@@ -94,14 +95,25 @@ earlier == null ? new TreeMap<>() : earlier.nameGenerations);
                 Stream.concat(firstStarts.stream(), Stream.of(start)).toList(),
                 topicIds,
                 earlierMissingCount,
-                earlierIndexes, earlierOrigins, nameGenerations);
-}
+                earlierIndexes,
+                earlierOrigins,
+                nameGenerations);
+    }
 
-RestoreState withNameGeneration(UUID topicId, int nameGeneration) {
-SortedMap<UUID, Integer> generations = new TreeMap<>(nameGenerations);
-generations.put(topicId, nameGeneration);
-return new RestoreState(generation, index, directories, firstStarts, topicIds, earlierMissingCount, earlierIndexes, earlierOrigins, generations);
-}
+    RestoreState withNameGeneration(UUID topicId, int nameGeneration) {
+        SortedMap<UUID, Integer> generations = new TreeMap<>(nameGenerations);
+        generations.put(topicId, nameGeneration);
+        return new RestoreState(
+                generation,
+                index,
+                directories,
+                firstStarts,
+                topicIds,
+                earlierMissingCount,
+                earlierIndexes,
+                earlierOrigins,
+                generations);
+    }
 
     private SortedMap<Integer, Long> collectIndexes() {
         SortedMap<Integer, Long> indexes = new TreeMap<>(earlierIndexes);

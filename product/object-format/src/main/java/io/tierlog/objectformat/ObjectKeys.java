@@ -41,11 +41,13 @@ public final class ObjectKeys {
     }
 
     /** Returns the prefixes that together cover the keys of a partition's objects that start at {@code startOffset}. */
-public static List<String> listOffsetPrefixes(UUID clusterId, PartitionId partitionId, long startOffset) {
-return listHashPrefixes(clusterId).stream().map(prefix -> prefix + formatPosition(partitionId, startOffset)).toList();
-}
+    public static List<String> listOffsetPrefixes(UUID clusterId, PartitionId partitionId, long startOffset) {
+        return listHashPrefixes(clusterId).stream()
+                .map(prefix -> prefix + formatPosition(partitionId, startOffset))
+                .toList();
+    }
 
-public static String formatKey(UUID clusterId, PartitionId partitionId, OpenUpload upload) {
+    public static String formatKey(UUID clusterId, PartitionId partitionId, OpenUpload upload) {
         return String.format(
                 Locale.ROOT,
                 "%s%02x/%s%d_%s.%s",
@@ -93,10 +95,10 @@ public static String formatKey(UUID clusterId, PartitionId partitionId, OpenUplo
     }
 
     private static String formatPosition(PartitionId partitionId, long startOffset) {
-return String.format(Locale.ROOT, "%s_%d_%019d_", partitionId.topicId(), partitionId.index(), startOffset);
-}
+        return String.format(Locale.ROOT, "%s_%d_%019d_", partitionId.topicId(), partitionId.index(), startOffset);
+    }
 
-private static String formatSuffix(OpenUpload.Kind kind) {
+    private static String formatSuffix(OpenUpload.Kind kind) {
         return switch (kind) {
             case SEGMENT -> "segment";
             case MANIFEST_PAGE -> "page";

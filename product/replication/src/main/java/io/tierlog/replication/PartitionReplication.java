@@ -154,9 +154,9 @@ public final class PartitionReplication implements LocalLog.Listener, PartitionF
         }
         if (role instanceof Role.Leader(PartitionLeader leader)) {
             leader.updateMetadata(topic, partition);
-}
-resubscribeAfterRepair();
-startRole();
+        }
+        resubscribeAfterRepair();
+        startRole();
     }
 
     /** Returns whether this replica follows the current leader and is known to hold a prefix of its log. */
@@ -188,31 +188,38 @@ startRole();
     void takeOverLog() {
         CompletableFuture<?> operation = unassignedLogs.releaseLog(log.getPartitionId());
         if (!operation.isDone()) {
-awaitLogChange(operation, this::startRole, _ -> startRole());
-} else if (log.getEndOffset() > Math.max(log.getStartOffset(), partition.remoteLog().endOffset())) {
-awaitLogChange(rangeReader.checkSegmentEnds(log, partition.remoteLog().endOffset()), this::startRole, _ -> startRole());
-}
-}
+            awaitLogChange(operation, this::startRole, _ -> startRole());
+        } else if (log.getEndOffset()
+                > Math.max(log.getStartOffset(), partition.remoteLog().endOffset())) {
+            awaitLogChange(
+                    rangeReader.checkSegmentEnds(log, partition.remoteLog().endOffset()),
+                    this::startRole,
+                    _ -> startRole());
+        }
+    }
 
-private boolean needsRepair() {
-return SegmentRepairer.findUnuploadedDamage(log, partition).isPresent();
-}
+    private boolean needsRepair() {
+        return SegmentRepairer.findUnuploadedDamage(log, partition).isPresent();
+    }
 
-private void resubscribeAfterRepair() {
-if (role instanceof Role.Follower(PartitionFollower follower) && follower.needsRepair() && !needsRepair()) {
-stopRole();
-startRole();
-}
-}
+    private void resubscribeAfterRepair() {
+        if (role instanceof Role.Follower(PartitionFollower follower) && follower.needsRepair() && !needsRepair()) {
+            stopRole();
+            startRole();
+        }
+    }
 
-/** Nobody can copy or upload past the damage, so the last ISR member gives way to another eligible replica, or to a recovery. */
-private void withdrawUnrepairableLeader() {
-PartitionState state = getState();
-if (role instanceof Role.Leader && state.isr().size() == 1) {
-LOG.error("Giving up the leadership of partition={}: no replica can repair its damaged segment", log.getPartitionId());
-controller.sendRequest(new ControllerRequest.WithdrawReplica(log.getPartitionId(), state.leaderEpoch(), cluster.getBrokerId()));
-}
-}
+    /** Nobody can copy or upload past the damage, so the last ISR member gives way to another eligible replica, or to a recovery. */
+    private void withdrawUnrepairableLeader() {
+        PartitionState state = getState();
+        if (role instanceof Role.Leader && state.isr().size() == 1) {
+            LOG.error(
+                    "Giving up the leadership of partition={}: no replica can repair its damaged segment",
+                    log.getPartitionId());
+            controller.sendRequest(new ControllerRequest.WithdrawReplica(
+                    log.getPartitionId(), state.leaderEpoch(), cluster.getBrokerId()));
+        }
+    }
 
     @Override
     public void onSynced() {
@@ -252,11 +259,11 @@ controller.sendRequest(new ControllerRequest.WithdrawReplica(log.getPartitionId(
                     () -> partition,
                     rangeReader,
                     () -> {
-listener.onSegmentsChanged();
-resubscribeAfterRepair();
-},
-this::withdrawUnrepairableLeader,
-this::replaceOpenSegment);
+                        listener.onSegmentsChanged();
+                        resubscribeAfterRepair();
+                    },
+                    this::withdrawUnrepairableLeader,
+                    this::replaceOpenSegment);
         }
         repairer.startRepair();
         listener.onSegmentsChanged();

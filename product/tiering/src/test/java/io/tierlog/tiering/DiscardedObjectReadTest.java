@@ -35,8 +35,7 @@ class DiscardedObjectReadTest {
         writeSegmentsAndDiscardOne();
         fixture.alterSettings("cleanup.policy=compact");
         fixture.simulation.runUntil(
-                () -> fixture.getRemoteLog(0).getCompaction().cleanEndOffset() == SEGMENT_COUNT,
-                Duration.ofMinutes(5));
+                () -> fixture.getRemoteLog(0).getCompaction().cleanEndOffset() == SEGMENT_COUNT, Duration.ofMinutes(5));
 
         assertThat(fixture.listEntries(0).getFirst()).matches(RemoteSegment::isCompacted);
         assertThat(fixture.listEntries(0).getFirst().endOffset()).isOne();

@@ -2,9 +2,9 @@ package io.tierlog.tiering;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tierlog.common.OffsetRange;
 import io.netty.buffer.ByteBuf;
 import io.tierlog.common.Endpoint;
+import io.tierlog.common.OffsetRange;
 import io.tierlog.common.PartitionId;
 import io.tierlog.common.format.RecordBatches;
 import io.tierlog.common.io.Futures;
@@ -160,14 +160,15 @@ final class TieringFixture {
     }
 
     /** Removes the object of the chain's entry with {@code entryIndex}, gives it up, and leads in the epoch that this starts. */
-void discardObject(int partition, int entryIndex) {
-RemoteSegment entry = listEntries(partition).get(entryIndex);
-store.getBucket().removeObject(getChain(partition).formatSegmentKey(entry));
-controller.decideRequest(new ControllerRequest.DiscardObject(getPartitionId(partition), new OffsetRange(entry.startOffset(), entry.endOffset())));
-changeEpoch(true);
-}
+    void discardObject(int partition, int entryIndex) {
+        RemoteSegment entry = listEntries(partition).get(entryIndex);
+        store.getBucket().removeObject(getChain(partition).formatSegmentKey(entry));
+        controller.decideRequest(new ControllerRequest.DiscardObject(
+                getPartitionId(partition), new OffsetRange(entry.startOffset(), entry.endOffset())));
+        changeEpoch(true);
+    }
 
-/** Waits until every record is in the remote chain, and no upload has been open for a moment. */
+    /** Waits until every record is in the remote chain, and no upload has been open for a moment. */
     void waitUntilUploaded() {
         BooleanSupplier isUploaded = () -> leader.logs.stream().allMatch(log -> {
             RemoteLog remoteLog = getRemoteLog(log.getPartitionId().index());

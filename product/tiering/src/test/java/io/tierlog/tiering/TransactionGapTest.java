@@ -2,8 +2,6 @@ package io.tierlog.tiering;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import io.netty.buffer.Unpooled;
 import io.tierlog.common.OffsetRange;
 import io.tierlog.common.transaction.AbortedTransaction;
@@ -16,6 +14,8 @@ import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A recovery can attach objects above a lost segment, which they were written without knowledge of. */
 class TransactionGapTest {
@@ -60,21 +60,23 @@ class TransactionGapTest {
     }
 
     @ParameterizedTest
-@ValueSource(booleans = {false, true})
-void keepsTheOutcomeOfATransactionWhoseMarkerIsInADiscardedObject(boolean committed) {
-appendTransaction(1, 0);
-closeSegment();
-appendMarker(1, committed);
-closeSegment();
-fixture.appendRecord(0, 1);
-closeSegment();
-fixture.discardObject(0, 1);
+    @ValueSource(booleans = {false, true})
+    void keepsTheOutcomeOfATransactionWhoseMarkerIsInADiscardedObject(boolean committed) {
+        appendTransaction(1, 0);
+        closeSegment();
+        appendMarker(1, committed);
+        closeSegment();
+        fixture.appendRecord(0, 1);
+        closeSegment();
+        fixture.discardObject(0, 1);
 
-assertThat(readAbortedTransactions(fixture.leader.tieredLogs.getFirst(), 0)).hasSize(committed ? 0 : 1);
-}
+        assertThat(readAbortedTransactions(fixture.leader.tieredLogs.getFirst(), 0))
+                .hasSize(committed ? 0 : 1);
+    }
 
-private List<AbortedTransaction> readAbortedTransactions(PartitionTiering tiering, long offset) {
-var result = fixture.simulation.await(tiering.readStableBatches(offset, fixture.getRemoteLog(0).endOffset(), 4096, true, "reader"));
+    private List<AbortedTransaction> readAbortedTransactions(PartitionTiering tiering, long offset) {
+        var result = fixture.simulation.await(
+                tiering.readStableBatches(offset, fixture.getRemoteLog(0).endOffset(), 4096, true, "reader"));
         result.discardBatches();
         return result.getAbortedTransactions();
     }

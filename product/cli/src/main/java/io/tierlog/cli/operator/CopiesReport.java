@@ -32,7 +32,7 @@ record CopiesReport(TopicPartition partition, PartitionCopies allCopies) {
     }
 
     String formatText(boolean provenOnly, boolean keepUnproven) {
-PartitionCopies copies = allCopies.selectRecords(provenOnly, keepUnproven);
+        PartitionCopies copies = allCopies.selectRecords(provenOnly, keepUnproven);
         List<String> lines = new ArrayList<>();
         lines.add("Copies of " + partition + ":");
         lines.add("bucket: "
@@ -66,14 +66,16 @@ PartitionCopies copies = allCopies.selectRecords(provenOnly, keepUnproven);
                                 : "what the bucket holds",
                         gapStartOffset));
         long provenEndOffset = allCopies.selectRecords(true, false).findGapStartOffset();
-long unprovenEndOffset = allCopies.findGapStartOffset();
-if (provenEndOffset < unprovenEndOffset) {
-int brokerId = allCopies.copies().getFirst().brokerId();
-lines.add("The restore lost the elections after its snapshot. If broker %d stopped before the other replicas, a later leader may have replaced its offsets %d to %d. ".formatted(brokerId, provenEndOffset, unprovenEndOffset - 1)
-+ (gapStartOffset < unprovenEndOffset
-? "They stay in the gap, and 'partition export' prints them. If no replica ran longer, --keep-unproven serves them instead"
-: "They are kept. If a disk is an old copy, or a broker that was added since the snapshot is missing, add --proven-only, which keeps them for 'partition export' instead"));
-}
+        long unprovenEndOffset = allCopies.findGapStartOffset();
+        if (provenEndOffset < unprovenEndOffset) {
+            int brokerId = allCopies.copies().getFirst().brokerId();
+            lines.add(
+                    "The restore lost the elections after its snapshot. If broker %d stopped before the other replicas, a later leader may have replaced its offsets %d to %d. "
+                                    .formatted(brokerId, provenEndOffset, unprovenEndOffset - 1)
+                            + (gapStartOffset < unprovenEndOffset
+                                    ? "They stay in the gap, and 'partition export' prints them. If no replica ran longer, --keep-unproven serves them instead"
+                                    : "They are kept. If a disk is an old copy, or a broker that was added since the snapshot is missing, add --proven-only, which keeps them for 'partition export' instead"));
+        }
         if (copies.committedEndOffset() > gapStartOffset) {
             lines.add("At least the offsets %d to %d were committed, and no running broker can serve them"
                     .formatted(gapStartOffset, copies.committedEndOffset() - 1));

@@ -67,8 +67,8 @@ final class DiscardCommand extends ClientCommand {
                 .findFirst()
                 .orElseThrow(() -> new CommandException("The topic " + topic + " does not exist"));
         ChainReport.Damage damage = client
-                .sendRequest(
-                        new OperatorRequest.VerifyChain(entry.topicId(), partitionIndex, objectOffset, objectOffset + 1))
+                .sendRequest(new OperatorRequest.VerifyChain(
+                        entry.topicId(), partitionIndex, objectOffset, objectOffset + 1))
                 .damage()
                 .stream()
                 .filter(item -> item.kind() == ChainReport.Kind.MISSING || item.kind() == ChainReport.Kind.CORRUPT)

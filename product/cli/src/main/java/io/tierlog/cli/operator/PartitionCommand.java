@@ -29,8 +29,10 @@ import picocli.CommandLine.Option;
 
 @Command(
         name = "partition",
-        description = "Rebalance partitions, recover read-only ones, export the records that a recovery skipped, or give up lost ones.",
-        subcommands = {RebalanceCommand.class, PartitionCommand.Recover.class, ExportCommand.class, DiscardCommand.class})
+        description =
+                "Rebalance partitions, recover read-only ones, export the records that a recovery skipped, or give up lost ones.",
+        subcommands = {RebalanceCommand.class, PartitionCommand.Recover.class, ExportCommand.class, DiscardCommand.class
+        })
 public final class PartitionCommand {
     private PartitionCommand() {}
 
@@ -43,9 +45,9 @@ public final class PartitionCommand {
         private static final Duration PROGRESS_TIMEOUT = Duration.ofSeconds(60);
 
         /** A partition whose replicas stay down becomes read-only after 10 s. */
-private static final Duration ELECTION_TIMEOUT = Duration.ofSeconds(15);
+        private static final Duration ELECTION_TIMEOUT = Duration.ofSeconds(15);
 
-@Option(names = "--topic", order = 0, paramLabel = "NAME", description = "The topic.")
+        @Option(names = "--topic", order = 0, paramLabel = "NAME", description = "The topic.")
         @Nullable
         String topic;
 
@@ -80,10 +82,14 @@ private static final Duration ELECTION_TIMEOUT = Duration.ofSeconds(15);
                 order = 5,
                 description =
                         "After a restore, keep a log only up to the high watermark on its disk. This is the default if min.insync.replicas or more broker disks are missing.")
-boolean provenOnly;
+        boolean provenOnly;
 
-@Option(names = "--keep-unproven", order = 5, description = "After a restore, keep a log beyond the high watermark on its disk. Use it only if no replica ran longer than that broker: otherwise consumers may have read other records at those offsets.")
-boolean keepUnproven;
+        @Option(
+                names = "--keep-unproven",
+                order = 5,
+                description =
+                        "After a restore, keep a log beyond the high watermark on its disk. Use it only if no replica ran longer than that broker: otherwise consumers may have read other records at those offsets.")
+        boolean keepUnproven;
 
         @Option(
                 names = "--skip-unreadable",
@@ -113,7 +119,7 @@ boolean keepUnproven;
         protected void runCommand() throws IOException, InterruptedException {
 
             checkUsage(!(provenOnly && keepUnproven), "Give at most one of --proven-only and --keep-unproven");
-if (allPartitions && partitionIndex == null) {
+            if (allPartitions && partitionIndex == null) {
                 recoverAllPartitions(createOperatorClient());
             } else if (!allPartitions && topic != null && partitionIndex != null) {
                 OperatorClient client = createOperatorClient();
@@ -134,11 +140,16 @@ if (allPartitions && partitionIndex == null) {
         /** A refused partition does not prevent the recovery of the others. */
         private void recoverAllPartitions(OperatorClient client) throws IOException, InterruptedException {
             Map<TopicPartition, OffsetRange> plannedGaps = new LinkedHashMap<>();
-Predicate<PartitionEntry> hasNoLeader = partition -> partition.leaderId() == PartitionState.NO_LEADER;
-Polling.waitUntil(ELECTION_TIMEOUT, () -> findPartitions(client, hasNoLeader).isEmpty());
-Map<TopicPartition, PartitionEntry> initialEntries = findPartitions(client, hasNoLeader.or(PartitionEntry::readOnly));
-List<TopicPartition> leaderlessPartitions = initialEntries.entrySet().stream().filter(entry -> hasNoLeader.test(entry.getValue())).map(Map.Entry::getKey).toList();
-leaderlessPartitions.forEach(initialEntries::remove);
+            Predicate<PartitionEntry> hasNoLeader = partition -> partition.leaderId() == PartitionState.NO_LEADER;
+            Polling.waitUntil(
+                    ELECTION_TIMEOUT, () -> findPartitions(client, hasNoLeader).isEmpty());
+            Map<TopicPartition, PartitionEntry> initialEntries =
+                    findPartitions(client, hasNoLeader.or(PartitionEntry::readOnly));
+            List<TopicPartition> leaderlessPartitions = initialEntries.entrySet().stream()
+                    .filter(entry -> hasNoLeader.test(entry.getValue()))
+                    .map(Map.Entry::getKey)
+                    .toList();
+            leaderlessPartitions.forEach(initialEntries::remove);
             List<TopicPartition> readOnlyPartitions = List.copyOf(initialEntries.keySet());
             showCopies(client, readOnlyPartitions);
             for (TopicPartition partition : readOnlyPartitions) {
@@ -157,10 +168,12 @@ leaderlessPartitions.forEach(initialEntries::remove);
             if (results.size() < readOnlyPartitions.size()) {
                 throw new CommandException("Only %d of %d read-only partitions were recovered"
                         .formatted(results.size(), readOnlyPartitions.size()));
-}
-if (!leaderlessPartitions.isEmpty()) {
-throw new CommandException("%d partitions have no leader and cannot be recovered yet, among them %s. Start the brokers with their replicas, check the store in 'tierlog status', and run this command again".formatted(leaderlessPartitions.size(), leaderlessPartitions.getFirst()));
-}
+            }
+            if (!leaderlessPartitions.isEmpty()) {
+                throw new CommandException(
+                        "%d partitions have no leader and cannot be recovered yet, among them %s. Start the brokers with their replicas, check the store in 'tierlog status', and run this command again"
+                                .formatted(leaderlessPartitions.size(), leaderlessPartitions.getFirst()));
+            }
         }
 
         /** Prints the copies, and ends the command unless the recovery is confirmed. */
@@ -187,7 +200,12 @@ throw new CommandException("%d partitions have no leader and cannot be recovered
         private OffsetRange recoverPartition(OperatorClient client, TopicPartition partition)
                 throws IOException, InterruptedException {
             var request = new OperatorRequest.RecoverPartition(
-                    partition.topic(), partition.partition(), abandonedBrokerIds, provenOnly, keepUnproven, skipUnreadable);
+                    partition.topic(),
+                    partition.partition(),
+                    abandonedBrokerIds,
+                    provenOnly,
+                    keepUnproven,
+                    skipUnreadable);
             try {
                 return client.sendRequest(request);
             } catch (RequestException refusal) {

@@ -58,7 +58,7 @@ public final class BucketJobs {
     private final TailDeletionJob tailDeletionJob;
     private final AbortedUploadSearch abortedUploadSearch;
     private final PlaceholderSearch placeholderSearch;
-private final GenerationCheck generationCheck;
+    private final GenerationCheck generationCheck;
 
     private final Host host;
 
@@ -109,14 +109,14 @@ private final GenerationCheck generationCheck;
                 () -> new Backoff(Duration.ofMillis(20), Duration.ofMillis(200), environment.random()));
 
         this.placeholderSearch = new PlaceholderSearch(loop, store, host);
-this.abortedUploadSearch = new AbortedUploadSearch(loop, store, host, backoffFactory);
+        this.abortedUploadSearch = new AbortedUploadSearch(loop, store, host, backoffFactory);
     }
 
     public void start() {
         publisher.start();
         deletionJob.runBatch();
         monitor.start();
-placeholderSearch.start();
+        placeholderSearch.start();
         tailSealer.sealAbandonedStreams();
         tailDeletionJob.sweepDueStreams();
         probeStore();

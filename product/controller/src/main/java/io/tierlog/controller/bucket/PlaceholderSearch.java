@@ -1,9 +1,8 @@
 package io.tierlog.controller.bucket;
 
-import io.tierlog.common.io.Futures;
-import io.tierlog.common.io.EventLoop;
-import java.util.Arrays;
 import io.tierlog.common.PartitionId;
+import io.tierlog.common.io.EventLoop;
+import io.tierlog.common.io.Futures;
 import io.tierlog.metadata.MetadataImage;
 import io.tierlog.metadata.RemoteSegment;
 import io.tierlog.objectformat.FooterSearch;
@@ -12,6 +11,7 @@ import io.tierlog.objectstore.ObjectListings;
 import io.tierlog.objectstore.ObjectStore;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
@@ -50,9 +50,11 @@ final class PlaceholderSearch {
 
     private void startRound() {
         List<Placeholder> placeholders = new ArrayList<>();
-        host.getImage().forEachPartition((partitionId, partition) -> partition.remoteLog().segments().stream()
-                .filter(entry -> !entry.hasFooter() && !partition.remoteLog().isDiscarded(entry))
-                .forEach(entry -> placeholders.add(new Placeholder(partitionId, entry.startOffset()))));
+        host.getImage()
+                .forEachPartition((partitionId, partition) -> partition.remoteLog().segments().stream()
+                        .filter(entry ->
+                                !entry.hasFooter() && !partition.remoteLog().isDiscarded(entry))
+                        .forEach(entry -> placeholders.add(new Placeholder(partitionId, entry.startOffset()))));
         interval = placeholders.isEmpty()
                 ? MIN_INTERVAL
                 : Collections.min(List.of(interval.plus(MIN_INTERVAL), MAX_INTERVAL));

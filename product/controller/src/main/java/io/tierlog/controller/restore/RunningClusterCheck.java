@@ -1,11 +1,6 @@
 package io.tierlog.controller.restore;
 
 import io.tierlog.common.Endpoint;
-import java.net.SocketTimeoutException;
-import java.net.InetSocketAddress;
-import java.net.Socket;
-import java.util.TreeMap;
-import java.util.Map;
 import io.tierlog.common.config.NodeConfig;
 import io.tierlog.controller.bucket.BucketMonitor;
 import io.tierlog.controller.bucket.MetadataBucket;
@@ -16,8 +11,13 @@ import io.tierlog.objectstore.ObjectStore;
 import io.tierlog.runtime.security.NodeSecurity;
 import io.tierlog.runtime.system.SystemEnvironment;
 import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.net.SocketTimeoutException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.UUID;
 
 /** Refuses a restore while a controller of the cluster runs, since the restore would halt it for good. Blocking. */
@@ -29,12 +29,12 @@ final class RunningClusterCheck {
 
     private static final int CONNECTION_TIMEOUT_MS = 1000;
 
-private RunningClusterCheck() {}
+    private RunningClusterCheck() {}
 
     /** Queries the configured controllers. That finds those which are paused, have no quorum or cannot reach the store. */
     static void requireStoppedControllers(NodeConfig config, UUID clusterId) throws IOException {
         Map<Integer, Endpoint> silentControllers = new TreeMap<>(config.controllers());
-try (SystemEnvironment system = SystemEnvironment.create(NodeSecurity.load(config.security()))) {
+        try (SystemEnvironment system = SystemEnvironment.create(NodeSecurity.load(config.security()))) {
             for (MemberReport report : new QuorumClient(
                             system.getEnvironment(), config.controllers().values())
                     .fetchReports()) {
@@ -42,31 +42,34 @@ try (SystemEnvironment system = SystemEnvironment.create(NodeSecurity.load(confi
                     throw createRefusal(
                             clusterId,
                             "the controller with node.id=%d answers and has a metadata log".formatted(report.nodeId()));
-}
-silentControllers.remove(report.nodeId());
-}
-}
-for (Map.Entry<Integer, Endpoint> controller : silentControllers.entrySet()) {
-if (keepsConnectionOpen(controller.getValue())) {
-throw createRefusal(clusterId, "a process listens at the address %s of the controller with node.id=%d, but does not answer. It may be paused, while the brokers accept writes".formatted(controller.getValue(), controller.getKey()));
-}
-}
-}
+                }
+                silentControllers.remove(report.nodeId());
+            }
+        }
+        for (Map.Entry<Integer, Endpoint> controller : silentControllers.entrySet()) {
+            if (keepsConnectionOpen(controller.getValue())) {
+                throw createRefusal(
+                        clusterId,
+                        "a process listens at the address %s of the controller with node.id=%d, but does not answer. It may be paused, while the brokers accept writes"
+                                .formatted(controller.getValue(), controller.getKey()));
+            }
+        }
+    }
 
-/** The kernel accepts connections for a paused process. A proxy without a backend closes them. */
-private static boolean keepsConnectionOpen(Endpoint address) {
-try (Socket socket = new Socket()) {
-socket.connect(new InetSocketAddress(address.host(), address.port()), CONNECTION_TIMEOUT_MS);
-socket.setSoTimeout(CONNECTION_TIMEOUT_MS);
-try {
-return socket.getInputStream().read() >= 0;
-} catch (SocketTimeoutException _) {
-return true;
-}
-} catch (IOException _) {
-return false;
-}
-}
+    /** The kernel accepts connections for a paused process. A proxy without a backend closes them. */
+    private static boolean keepsConnectionOpen(Endpoint address) {
+        try (Socket socket = new Socket()) {
+            socket.connect(new InetSocketAddress(address.host(), address.port()), CONNECTION_TIMEOUT_MS);
+            socket.setSoTimeout(CONNECTION_TIMEOUT_MS);
+            try {
+                return socket.getInputStream().read() >= 0;
+            } catch (SocketTimeoutException _) {
+                return true;
+            }
+        } catch (IOException _) {
+            return false;
+        }
+    }
 
     /** Writes a probe, which an active controller deletes. That finds it wherever it runs, and needs no clock. */
     static void requireUnansweredProbe(ObjectStore store, UUID clusterId) throws IOException, InterruptedException {

@@ -1,6 +1,5 @@
 package io.tierlog.metadata.codec;
 
-import io.tierlog.common.format.AddedField;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
@@ -14,6 +13,7 @@ import com.fasterxml.jackson.databind.util.StdConverter;
 import com.fasterxml.jackson.dataformat.smile.SmileGenerator;
 import com.fasterxml.jackson.dataformat.smile.databind.SmileMapper;
 import io.tierlog.common.OffsetRange;
+import io.tierlog.common.format.AddedField;
 import io.tierlog.common.format.BlobFormat;
 import io.tierlog.metadata.MetadataImage;
 import io.tierlog.metadata.MetadataRecord;
@@ -70,7 +70,7 @@ public final class MetadataCodec {
             @Nullable OffsetRange offsets,
             @Nullable PartitionCopies copies,
             @Nullable TailStream tailStream,
-@AddedField ControllerRequest.@Nullable DiscardedTail discardedTail) {}
+            @AddedField ControllerRequest.@Nullable DiscardedTail discardedTail) {}
 
     /** Smile's end marker yields no token, on which Jackson's deserializers can loop forever inside a value. */
     private static final class CompleteValueParser extends JsonParserDelegate {
@@ -123,14 +123,19 @@ public final class MetadataCodec {
                     case PartitionCopies copies -> new Result(null, null, null, copies, null, null);
                     case TailStream stream -> new Result(null, null, null, null, stream, null);
                     case ControllerRequest.DiscardedTail tail -> new Result(null, null, null, null, null, tail);
-default -> throw new IllegalArgumentException("Not the result of a request: " + result.getClass());
+                    default -> throw new IllegalArgumentException("Not the result of a request: " + result.getClass());
                 });
     }
 
     public static Object decodeResult(byte[] bytes) {
         Result result = decodeValue(bytes, Result.class);
         return Stream.<@Nullable Object>of(
-                        result.producerIds(), result.topic(), result.offsets(), result.copies(), result.tailStream(), result.discardedTail())
+                        result.producerIds(),
+                        result.topic(),
+                        result.offsets(),
+                        result.copies(),
+                        result.tailStream(),
+                        result.discardedTail())
                 .filter(Objects::nonNull)
                 .findFirst()
                 .orElseGet(ControllerRequest.Done::new);

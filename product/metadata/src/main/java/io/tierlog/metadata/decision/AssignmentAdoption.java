@@ -38,9 +38,9 @@ final class AssignmentAdoption {
     private final Set<PartitionId> laterPartitions = new HashSet<>();
 
     /** The topics that an operator has deleted or undeleted in a later generation than that of the snapshot. */
-private final Set<UUID> laterNameIds = new HashSet<>();
+    private final Set<UUID> laterNameIds = new HashSet<>();
 
-AssignmentAdoption(PendingEntry entry, Elections elections) {
+    AssignmentAdoption(PendingEntry entry, Elections elections) {
         this.entry = entry;
         this.elections = elections;
     }
@@ -73,11 +73,11 @@ AssignmentAdoption(PendingEntry entry, Elections elections) {
                 .toList();
         Map<PartitionId, PartitionState> changedStates = new TreeMap<>();
         restore.nameGenerations().forEach((topicId, generation) -> {
-if (generation > snapshot.generation()) {
-laterNameIds.add(topicId);
-}
-});
-topics.forEach(this::releaseOutdatedName);
+            if (generation > snapshot.generation()) {
+                laterNameIds.add(topicId);
+            }
+        });
+        topics.forEach(this::releaseOutdatedName);
         topics.forEach(topic -> adoptTopic(topic, changedStates));
         topics.stream()
                 .filter(topic -> !TopicPolicy.selectPolicy(topic.name()).internal())
@@ -211,8 +211,9 @@ topics.forEach(this::releaseOutdatedName);
     }
 
     private boolean isUnused(Topic topic) {
-        return !laterNameIds.contains(topic.topicId()) && IntStream.range(0, topic.partitions().size())
-                .allMatch(index -> isUnused(new PartitionId(topic.topicId(), index)));
+        return !laterNameIds.contains(topic.topicId())
+                && IntStream.range(0, topic.partitions().size())
+                        .allMatch(index -> isUnused(new PartitionId(topic.topicId(), index)));
     }
 
     private boolean isUnused(PartitionId partitionId) {

@@ -105,9 +105,11 @@ final class ChangeDescriber {
                         elect.partitionId(),
                         partition -> "leader=" + partition.state().leaderId());
             case ControllerRequest.RecoverPartition recover -> addRecovery(operation, recover, (OffsetRange) result);
-            case ControllerRequest.DiscardObject discard -> addDiscard(operation, discard.partitionId(), List.of(discard.offsets()));
-case ControllerRequest.DiscardTail discard -> addDiscard(operation, discard.partitionId(), ((ControllerRequest.DiscardedTail) result).ranges());
-case ControllerRequest.SetBrokerDrained drain -> addBrokerChange(operation, drain.brokerId());
+            case ControllerRequest.DiscardObject discard ->
+                addDiscard(operation, discard.partitionId(), List.of(discard.offsets()));
+            case ControllerRequest.DiscardTail discard ->
+                addDiscard(operation, discard.partitionId(), ((ControllerRequest.DiscardedTail) result).ranges());
+            case ControllerRequest.SetBrokerDrained drain -> addBrokerChange(operation, drain.brokerId());
             case ControllerRequest.UnregisterBroker removal -> addBrokerChange(operation, removal.brokerId());
             case ControllerRequest.EnableDeletion _ ->
                 addChange(
@@ -219,16 +221,26 @@ case ControllerRequest.SetBrokerDrained drain -> addBrokerChange(operation, drai
                                 gap.startOffset(),
                                 gap.endOffset(),
                                 request.abandonedBrokerIds(),
-request.keepUnproven() ? ", keepUnproven=true" : "",
+                                request.keepUnproven() ? ", keepUnproven=true" : "",
                                 request.skipUnreadable() ? ", skipUnreadable=true" : "")));
     }
 
     private void addDiscard(String operation, PartitionId partitionId, List<OffsetRange> ranges) {
-actions.add(new AuditAction(requester, operation, formatTopicResource(partitionId.topicId()), false, "",
-"partition=%d, offsets=%s".formatted(partitionId.index(), ranges.stream().map(range -> "[%d, %d)".formatted(range.startOffset(), range.endOffset())).collect(Collectors.joining(", ")))));
-}
+        actions.add(new AuditAction(
+                requester,
+                operation,
+                formatTopicResource(partitionId.topicId()),
+                false,
+                "",
+                "partition=%d, offsets=%s"
+                        .formatted(
+                                partitionId.index(),
+                                ranges.stream()
+                                        .map(range -> "[%d, %d)".formatted(range.startOffset(), range.endOffset()))
+                                        .collect(Collectors.joining(", ")))));
+    }
 
-private void addBrokerChange(String operation, int brokerId) {
+    private void addBrokerChange(String operation, int brokerId) {
         addChange(operation, "broker:" + brokerId, image -> formatBroker(image.getBroker(brokerId)));
     }
 

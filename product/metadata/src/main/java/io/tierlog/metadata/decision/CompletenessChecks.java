@@ -54,23 +54,26 @@ final class CompletenessChecks {
     }
 
     /**
- * Returns whether a leader that the restored metadata lacks may have committed records that no running broker knows of. Its epoch
- * marker was then on {@code minIsrSize} disks, which a reassignment may have put on any broker.
- */
-boolean mayLackLeader(PartitionId partitionId, PartitionState state) {
-RestoreState restore = entry.getImage().restoreState();
-if (restore == null) {
-return false;
-}
-List<ReplicaDirectory> missingDirectories = restore.listMissingDirectories();
-long missingCount = restore.directories().stream()
-.filter(directory -> missingDirectories.contains(directory) || !entry.isRegisteredDirectory(directory) || !entry.getImage().isBrokerActive(directory.brokerId()))
-.count();
-boolean precedesEarlierRestore = restore.earlierOrigins().stream().anyMatch(origin -> origin.partitionId().equals(partitionId));
-return missingCount + (precedesEarlierRestore ? restore.earlierMissingCount() : 0) >= state.minIsrSize();
-}
+     * Returns whether a leader that the restored metadata lacks may have committed records that no running broker knows of. Its epoch
+     * marker was then on {@code minIsrSize} disks, which a reassignment may have put on any broker.
+     */
+    boolean mayLackLeader(PartitionId partitionId, PartitionState state) {
+        RestoreState restore = entry.getImage().restoreState();
+        if (restore == null) {
+            return false;
+        }
+        List<ReplicaDirectory> missingDirectories = restore.listMissingDirectories();
+        long missingCount = restore.directories().stream()
+                .filter(directory -> missingDirectories.contains(directory)
+                        || !entry.isRegisteredDirectory(directory)
+                        || !entry.getImage().isBrokerActive(directory.brokerId()))
+                .count();
+        boolean precedesEarlierRestore = restore.earlierOrigins().stream()
+                .anyMatch(origin -> origin.partitionId().equals(partitionId));
+        return missingCount + (precedesEarlierRestore ? restore.earlierMissingCount() : 0) >= state.minIsrSize();
+    }
 
-/** Returns whether the eligible replicas are too few for an election, even if every broker starts. */
+    /** Returns whether the eligible replicas are too few for an election, even if every broker starts. */
     boolean hasTooFewCopies(PartitionState state) {
         List<Integer> eligibleReplicas = state.eligibleReplicas();
         return eligibleReplicas.size() < Math.max(1, state.restoreReportCount())

@@ -51,14 +51,16 @@ final class DeletionDecisions {
     }
 
     /** Protects an operator's deletion or undelete from the assignments of a broker that starts later after a restore. */
-void confirmName(UUID topicId) {
-Topic topic = entry.getImage().getTopic(topicId);
-if (topic != null && topic.partitions().stream().anyMatch(partition -> partition.state().restoreReportCount() > 0)) {
-entry.addRecord(new MetadataRecord.TopicNameConfirmed(topicId));
-}
-}
+    void confirmName(UUID topicId) {
+        Topic topic = entry.getImage().getTopic(topicId);
+        if (topic != null
+                && topic.partitions().stream()
+                        .anyMatch(partition -> partition.state().restoreReportCount() > 0)) {
+            entry.addRecord(new MetadataRecord.TopicNameConfirmed(topicId));
+        }
+    }
 
-void hideTopic(Topic topic) {
+    void hideTopic(Topic topic) {
         entry.addRecord(new MetadataRecord.TopicVisibilityChanged(
                 topic.topicId(),
                 new DeletedTopicName(topic.getOriginalName(), topic.topicId()).formatName(),

@@ -1,11 +1,11 @@
 package io.tierlog.metadata.decision;
 
-import io.tierlog.metadata.Partition;
 import io.tierlog.common.LogPosition;
 import io.tierlog.common.OffsetRange;
 import io.tierlog.common.PartitionId;
 import io.tierlog.metadata.MetadataRecord;
 import io.tierlog.metadata.OpenUpload;
+import io.tierlog.metadata.Partition;
 import io.tierlog.metadata.RemoteLog;
 import io.tierlog.metadata.RemoteSegment;
 import io.tierlog.metadata.rpc.ControllerRequest;
@@ -110,24 +110,36 @@ final class DetachedSegments {
     }
 
     /** Puts an object that has returned into the chain. If its placeholder covered several objects, the rest gets a new one. */
-void replacePlaceholder(PartitionId partitionId, RemoteSegment segment) {
-Partition partition = entry.getImage().getPartition(partitionId);
-if (partition == null || entry.getImage().deletionQueue().abortedObjectIds().contains(segment.segmentId())) {
-return;
-}
-RemoteLog log = partition.remoteLog();
-for (RemoteSegment placeholder : log.segments()) {
-if (!placeholder.hasFooter() && !log.isDiscarded(placeholder) && placeholder.startOffset() == segment.startOffset() && placeholder.endOffset() >= segment.endOffset()) {
-List<RemoteSegment> entries = new ArrayList<>(List.of(segment));
-if (segment.endOffset() < placeholder.endOffset()) {
-entries.add(RemoteSegment.createPlaceholder(createUnknownObject(placeholder.uploaderEpoch(), segment.endOffset()), placeholder.endOffset(), placeholder.dataEpoch(), placeholder.maxTimestamp()));
-}
-entry.addRecord(new MetadataRecord.PlaceholderReplaced(partitionId, entries.stream().map(added -> added.withCommitTime(placeholder.commitTimeMs())).toList()));
-}
-}
-}
+    void replacePlaceholder(PartitionId partitionId, RemoteSegment segment) {
+        Partition partition = entry.getImage().getPartition(partitionId);
+        if (partition == null
+                || entry.getImage().deletionQueue().abortedObjectIds().contains(segment.segmentId())) {
+            return;
+        }
+        RemoteLog log = partition.remoteLog();
+        for (RemoteSegment placeholder : log.segments()) {
+            if (!placeholder.hasFooter()
+                    && !log.isDiscarded(placeholder)
+                    && placeholder.startOffset() == segment.startOffset()
+                    && placeholder.endOffset() >= segment.endOffset()) {
+                List<RemoteSegment> entries = new ArrayList<>(List.of(segment));
+                if (segment.endOffset() < placeholder.endOffset()) {
+                    entries.add(RemoteSegment.createPlaceholder(
+                            createUnknownObject(placeholder.uploaderEpoch(), segment.endOffset()),
+                            placeholder.endOffset(),
+                            placeholder.dataEpoch(),
+                            placeholder.maxTimestamp()));
+                }
+                entry.addRecord(new MetadataRecord.PlaceholderReplaced(
+                        partitionId,
+                        entries.stream()
+                                .map(added -> added.withCommitTime(placeholder.commitTimeMs()))
+                                .toList()));
+            }
+        }
+    }
 
-void keepAbortedSegments(PartitionId partitionId, List<RemoteSegment> segments) {
+    void keepAbortedSegments(PartitionId partitionId, List<RemoteSegment> segments) {
         Set<OpenUpload> uploadsToKeep = Set.copyOf(AbortedUploads.listWithheldUploads(entry.getImage(), partitionId));
         List<RemoteSegment> keptSegments = segments.stream()
                 .filter(segment -> uploadsToKeep.contains(segment.toUpload()))
@@ -161,7 +173,7 @@ void keepAbortedSegments(PartitionId partitionId, List<RemoteSegment> segments) 
     /** The placeholder names the damaged object if there is one. It ends at the next object, damaged or not. */
     private RemoteSegment createPlaceholder(
             RemoteLog log, @Nullable RemoteSegment next, ControllerRequest.AttachSegments request) {
-        
+
         OpenUpload object = log.detachedSegments().stream()
                 .filter(segment -> segment.startOffset() == log.endOffset())
                 .map(RemoteSegment::toUpload)
@@ -177,8 +189,9 @@ void keepAbortedSegments(PartitionId partitionId, List<RemoteSegment> segments) 
                 object, endOffset, Math.max(0, log.getEndPosition().epoch()), maxTimestamp);
     }
 
-private OpenUpload createUnknownObject(int uploaderEpoch, long startOffset) {
-RandomGenerator random = entry.getInputs().random();
-return new OpenUpload(OpenUpload.Kind.SEGMENT, new UUID(random.nextLong(), random.nextLong()), uploaderEpoch, startOffset);
-}
+    private OpenUpload createUnknownObject(int uploaderEpoch, long startOffset) {
+        RandomGenerator random = entry.getInputs().random();
+        return new OpenUpload(
+                OpenUpload.Kind.SEGMENT, new UUID(random.nextLong(), random.nextLong()), uploaderEpoch, startOffset);
+    }
 }

@@ -53,9 +53,9 @@ final class DiscardDecisions {
         List<OffsetRange> ranges = new ArrayList<>();
         for (TailStream stream : entry.getImage().tail().streams().values()) {
             if (stream.trimSequence() >= stream.endSequence()) {
-continue;
-}
-List<TailExtent> keptExtents = new ArrayList<>();
+                continue;
+            }
+            List<TailExtent> keptExtents = new ArrayList<>();
             for (TailExtent extent : stream.extents()) {
                 // A recovery may still need an extent that ends above the remote chain.
                 if (extent.partitionId().equals(request.partitionId())

@@ -266,10 +266,11 @@ final class Elections {
                 || !checks.excludesUnknownAssignment(state, reporterIds)) {
             return;
         }
-        // Among equal positions an intact log wins, then an eligible replica, and then the one that is first in the assignment.
+        // Among equal positions an intact log wins, then an eligible replica, and then the one that is first in the
+        // assignment.
         Comparator<ReportLog> ranking = Comparator.comparing(ReportLog::position)
                 .thenComparing(report -> !report.damaged())
-.thenComparing(isEligible::test)
+                .thenComparing(isEligible::test)
                 .thenComparingInt(report -> -state.replicas().indexOf(report.brokerId()));
         ReportLog winner = Collections.max(reports, ranking);
         if (checks.lacksCommittedRecords(change, winner.position())

@@ -219,10 +219,10 @@ public final class EntryBuilder {
         detachedSegments.keepAbortedSegments(partitionId, segments);
     }
 
-/** Replaces the placeholder of {@code segment}, if the recent entries have one. */
-public void replacePlaceholder(PartitionId partitionId, RemoteSegment segment) {
-detachedSegments.replacePlaceholder(partitionId, segment);
-}
+    /** Replaces the placeholder of {@code segment}, if the recent entries have one. */
+    public void replacePlaceholder(PartitionId partitionId, RemoteSegment segment) {
+        detachedSegments.replacePlaceholder(partitionId, segment);
+    }
 
     /** Resumes the recovered partitions whose gaps are in the bucket, in the snapshot at {@code snapshotIndex}. */
     public void confirmSnapshot(long snapshotIndex) {
@@ -249,11 +249,12 @@ detachedSegments.replacePlaceholder(partitionId, segment);
             case ControllerRequest.RecoverPartition recover -> {
                 return recovery.recoverPartition(recover);
             }
-            case ControllerRequest.DiscardObject discard -> new DiscardDecisions(entry, elections).discardObject(discard);
-case ControllerRequest.DiscardTail discard -> {
-return new DiscardDecisions(entry, elections).discardTail(discard);
-}
-case ControllerRequest.ReadBarrier _, ControllerRequest.ConfirmSnapshot _ -> {}
+            case ControllerRequest.DiscardObject discard ->
+                new DiscardDecisions(entry, elections).discardObject(discard);
+            case ControllerRequest.DiscardTail discard -> {
+                return new DiscardDecisions(entry, elections).discardTail(discard);
+            }
+            case ControllerRequest.ReadBarrier _, ControllerRequest.ConfirmSnapshot _ -> {}
             case ControllerRequest.DescribeCopies describe -> {
                 return recovery.describeCopies(describe.partitionId());
             }
@@ -312,13 +313,13 @@ case ControllerRequest.ReadBarrier _, ControllerRequest.ConfirmSnapshot _ -> {}
             }
             case ControllerRequest.AlterTopicSettings alter -> topics.alterSettings(alter);
             case ControllerRequest.DeleteTopic delete -> {
-topics.deleteTopic(delete.topicId());
-deletions.confirmName(delete.topicId());
-}
+                topics.deleteTopic(delete.topicId());
+                deletions.confirmName(delete.topicId());
+            }
             case ControllerRequest.UndeleteTopic undelete -> {
-deletions.undeleteTopic(undelete.topicId(), undelete.name());
-deletions.confirmName(undelete.topicId());
-}
+                deletions.undeleteTopic(undelete.topicId(), undelete.name());
+                deletions.confirmName(undelete.topicId());
+            }
             case ControllerRequest.PurgeTopic purge -> {
                 deletions.purgeTopic(purge.topicId());
                 getTailDecisions().retireStreams();

@@ -76,7 +76,8 @@ final class RecoveryDecisions {
                 removeIds(state.replicas(), runningReplicas),
                 entry.getImage().tail().listSealedExtents(partitionId),
                 DetachedSegments.listHoles(partition.remoteLog()),
-                state.findUnreadableTail(), checks.mayLackLeader(partitionId, state));
+                state.findUnreadableTail(),
+                checks.mayLackLeader(partitionId, state));
     }
 
     /** A log that lacks the {@code lastEpoch} of another one is known to have missed a leader, so only its proven records count. */
@@ -98,7 +99,8 @@ final class RecoveryDecisions {
         if (unpublishedGap != null && previousRecovery == null) {
             return unpublishedGap.offsets();
         }
-        PartitionCopies copies = describeCopies(partitionId).selectRecords(request.provenOnly(), request.keepUnproven());
+        PartitionCopies copies =
+                describeCopies(partitionId).selectRecords(request.provenOnly(), request.keepUnproven());
         requireLostTail(partitionId, partition.state(), copies);
         requireConfirmation(partitionId, request.abandonedBrokerIds());
         if (!new TailDecisions(entry).abandonStreams(partitionId)) {

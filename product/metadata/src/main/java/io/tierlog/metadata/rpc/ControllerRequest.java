@@ -272,7 +272,7 @@ public sealed interface ControllerRequest<R> {
             List<Integer> abandonedBrokerIds,
             boolean provenOnly,
             @AddedField boolean keepUnproven,
-@AddedField boolean skipUnreadable)
+            @AddedField boolean skipUnreadable)
             implements ControllerRequest<OffsetRange> {
         /** Creates a request that skips no tail object. */
         public RecoverPartition(PartitionId partitionId, List<Integer> abandonedBrokerIds, boolean provenOnly) {
@@ -286,15 +286,15 @@ public sealed interface ControllerRequest<R> {
     }
 
     /** Turns the offsets of one lost segment object into a gap. Idempotent; rejected if a hold covers one. */
-record DiscardObject(PartitionId partitionId, OffsetRange offsets) implements ControllerRequest<Done> {}
+    record DiscardObject(PartitionId partitionId, OffsetRange offsets) implements ControllerRequest<Done> {}
 
-/** Lets the tail objects be deleted that have records inside the partition's gaps, unless {@code validateOnly} is set. */
-record DiscardTail(PartitionId partitionId, boolean validateOnly) implements ControllerRequest<DiscardedTail> {}
+    /** Lets the tail objects be deleted that have records inside the partition's gaps, unless {@code validateOnly} is set. */
+    record DiscardTail(PartitionId partitionId, boolean validateOnly) implements ControllerRequest<DiscardedTail> {}
 
-/** The offsets inside gaps that the tail objects had. */
-record DiscardedTail(List<OffsetRange> ranges) {}
+    /** The offsets inside gaps that the tail objects had. */
+    record DiscardedTail(List<OffsetRange> ranges) {}
 
-/** Excludes a broker from new assignments, or includes it again. It moves no replica. */
+    /** Excludes a broker from new assignments, or includes it again. It moves no replica. */
     record SetBrokerDrained(int brokerId, boolean drained) implements ControllerRequest<Done> {}
 
     /** Removes a broker's registration. Idempotent; rejected unless the broker is fenced and has no replica. */

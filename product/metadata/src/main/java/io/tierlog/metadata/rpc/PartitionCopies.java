@@ -30,7 +30,7 @@ public record PartitionCopies(
         List<TailExtent> tailExtents,
         List<OffsetRange> segmentHoles,
         @Nullable OffsetRange unreadableTail,
-boolean mayLackLeader) {
+        boolean mayLackLeader) {
     /** One broker's log; see {@link ControllerRequest.ReportLog}. */
     public record LogCopy(int brokerId, LogPosition position, long recoverableEndOffset, long provenEndOffset) {}
 
@@ -42,11 +42,11 @@ boolean mayLackLeader) {
     }
 
     /** Returns what a recovery with these options of {@link ControllerRequest.RecoverPartition} keeps. */
-public PartitionCopies selectRecords(boolean provenOnly, boolean keepUnproven) {
-return provenOnly || (mayLackLeader && !keepUnproven) ? withoutUnprovenRecords() : this;
-}
+    public PartitionCopies selectRecords(boolean provenOnly, boolean keepUnproven) {
+        return provenOnly || (mayLackLeader && !keepUnproven) ? withoutUnprovenRecords() : this;
+    }
 
-private PartitionCopies withoutUnprovenRecords() {
+    private PartitionCopies withoutUnprovenRecords() {
         return new PartitionCopies(
                 remoteEndOffset,
                 objectEndOffset,
@@ -58,7 +58,9 @@ private PartitionCopies withoutUnprovenRecords() {
                 pendingBrokerIds,
                 unreachableBrokerIds,
                 tailExtents,
-                segmentHoles, unreadableTail, mayLackLeader);
+                segmentHoles,
+                unreadableTail,
+                mayLackLeader);
     }
 
     /** Returns the offset up to which the remote chain and the kept log are contiguous. */

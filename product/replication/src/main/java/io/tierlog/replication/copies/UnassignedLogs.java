@@ -1,17 +1,17 @@
 package io.tierlog.replication.copies;
 
-import java.util.UUID;
-import io.tierlog.metadata.RestoreState;
 import io.tierlog.common.PartitionId;
 import io.tierlog.metadata.MetadataImage;
 import io.tierlog.metadata.Partition;
 import io.tierlog.metadata.PartitionState;
+import io.tierlog.metadata.RestoreState;
 import io.tierlog.metadata.rpc.ControllerClient;
 import io.tierlog.replication.protocol.ClusterView;
 import io.tierlog.storage.LocalLog;
 import io.tierlog.storage.RetainedCopies;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import org.slf4j.Logger;
@@ -63,7 +63,7 @@ public final class UnassignedLogs {
         Entry entry = new Entry(log, CompletableFuture.completedFuture(null));
         entry.awaitsAdoption = partition == null
                 && !isRemovedTopic(image, log.getPartitionId().topicId())
-&& log.getEndOffset() > log.getStartOffset()
+                && log.getEndOffset() > log.getStartOffset()
                 && PartitionState.getGeneration(log.getLastEpoch()) < image.generation();
         if (entry.awaitsAdoption) {
             LOG.warn(
@@ -114,7 +114,8 @@ public final class UnassignedLogs {
             if (!hasOtherCopy(comparison) || !retainSegments(entry, comparison)) {
                 return false;
             }
-        } else if (entry.awaitsAdoption && !isRemovedTopic(image, log.getPartitionId().topicId())) {
+        } else if (entry.awaitsAdoption
+                && !isRemovedTopic(image, log.getPartitionId().topicId())) {
             return false;
         }
         log.delete();
@@ -122,11 +123,13 @@ public final class UnassignedLogs {
     }
 
     private static boolean isRemovedTopic(MetadataImage image, UUID topicId) {
-RestoreState restore = image.restoreState();
-return restore != null && image.getTopic(topicId) == null && restore.topicIds().contains(topicId);
-}
+        RestoreState restore = image.restoreState();
+        return restore != null
+                && image.getTopic(topicId) == null
+                && restore.topicIds().contains(topicId);
+    }
 
-/**
+    /**
      * The controller may complete a reassignment before it notices that the remaining replicas are lost. The removal starts a
      * leader epoch, so a leader that has recorded the current one has run since.
      */

@@ -89,7 +89,12 @@ final class FollowerStream implements ConnectionHandler {
 
     /** Subscribes {@code follower}, whose log is synced up to {@code position}, and returns its handle. */
     int subscribePartition(
-            PartitionFollower follower, PartitionId partitionId, int leaderEpoch, LogPosition position, long logBytes, boolean needsRepair) {
+            PartitionFollower follower,
+            PartitionId partitionId,
+            int leaderEpoch,
+            LogPosition position,
+            long logBytes,
+            boolean needsRepair) {
         if (connection == null) {
             openConnection();
         }

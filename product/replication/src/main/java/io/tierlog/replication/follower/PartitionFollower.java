@@ -41,7 +41,7 @@ public final class PartitionFollower {
     private final int leaderEpoch;
     private int handle;
     private boolean accepted;
-private boolean needsRepair;
+    private boolean needsRepair;
 
     PartitionFollower(LocalLog log, int leaderEpoch, FollowerStream stream, Owner replica) {
         this.log = log;
@@ -51,8 +51,8 @@ private boolean needsRepair;
     }
 
     /** Subscribes at the end of the log, which must be synced. With {@code isDamaged}, this subscription never joins the ISR. */
-public void startFollowing(boolean isDamaged) {
-needsRepair = isDamaged;
+    public void startFollowing(boolean isDamaged) {
+        needsRepair = isDamaged;
         handle = stream.subscribePartition(
                 this, log.getPartitionId(), leaderEpoch, getEndPosition(), log.getSizeBytes(), needsRepair);
     }
@@ -62,11 +62,11 @@ needsRepair = isDamaged;
     }
 
     /** Returns whether the log was damaged when it subscribed. */
-public boolean needsRepair() {
-return needsRepair;
-}
+    public boolean needsRepair() {
+        return needsRepair;
+    }
 
-public boolean isAccepted() {
+    public boolean isAccepted() {
         return accepted;
     }
 

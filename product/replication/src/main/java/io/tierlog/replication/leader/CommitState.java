@@ -142,7 +142,9 @@ final class CommitState {
         FollowerLink link = follower.getLink();
         if (requiredFollowers.length == followers.length
                 || link == null
-                || follower.hasFullDisk() || follower.needsRepair() || follower.getSyncedOffset() < 0
+                || follower.hasFullDisk()
+                || follower.needsRepair()
+                || follower.getSyncedOffset() < 0
                 || isMember(follower)
                 || (follower.isRejoinDelayed() && hasMinimumIsr())) {
             return false;

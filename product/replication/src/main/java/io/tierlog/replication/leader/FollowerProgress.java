@@ -24,7 +24,7 @@ final class FollowerProgress {
     private long syncedOffset = -1;
 
     private boolean needsRepair;
-private long targetOffset;
+    private long targetOffset;
     private long targetProbe;
     private int lagTicks = -SUBSCRIPTION_TICKS;
     private int busyTicks;
@@ -61,15 +61,15 @@ private long targetOffset;
     }
 
     /** Returns whether the follower has subscribed with a damaged segment that is not uploaded. */
-boolean needsRepair() {
-return needsRepair;
-}
+    boolean needsRepair() {
+        return needsRepair;
+    }
 
-void setNeedsRepair(boolean isDamaged) {
-needsRepair = isDamaged;
-}
+    void setNeedsRepair(boolean isDamaged) {
+        needsRepair = isDamaged;
+    }
 
-long getSyncedOffset() {
+    long getSyncedOffset() {
         return syncedOffset;
     }
 

@@ -60,7 +60,8 @@ final class LeaderStream implements ConnectionHandler {
     }
 
     /** A subscription whose epoch this broker does not lead, or not yet. */
-    private record PendingSubscription(int handle, int leaderEpoch, LogPosition position, long logBytes, boolean needsRepair) {}
+    private record PendingSubscription(
+            int handle, int leaderEpoch, LogPosition position, long logBytes, boolean needsRepair) {}
 
     private final NodeEnvironment environment;
     private final EventLoop loop;
@@ -426,7 +427,11 @@ final class LeaderStream implements ConnectionHandler {
         pendingSubscriptions.put(
                 partitionId,
                 new PendingSubscription(
-                        handle, received.readInt(), PullProtocol.readPosition(received), received.readLong(), received.readBoolean()));
+                        handle,
+                        received.readInt(),
+                        PullProtocol.readPosition(received),
+                        received.readLong(),
+                        received.readBoolean()));
         pendingPartitionsByHandle.put(handle, partitionId);
 
         PartitionLeader leader = owner.findLeader(partitionId);

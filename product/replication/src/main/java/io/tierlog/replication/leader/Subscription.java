@@ -119,8 +119,8 @@ final class Subscription implements FollowerLink {
                 sentEpoch = position.epoch();
                 sentOffset = position.endOffset();
                 follower.setLink(this);
-follower.setNeedsRepair(needsRepair);
-offerEntries();
+                follower.setNeedsRepair(needsRepair);
+                offerEntries();
                 offerHighWatermark();
                 leader.onSubscribed(follower, position);
             }

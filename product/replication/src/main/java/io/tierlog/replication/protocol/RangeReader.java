@@ -25,21 +25,23 @@ public record RangeReader(Worker diskReader, int maxRangeBytes) {
     }
 
     /**
- * Reads the first and the last batch of each segment that ends above {@code offset}. That marks a segment as damaged if its file is
- * missing or short, or if the replay of the WAL has created it again.
- */
-public CompletableFuture<?> checkSegmentEnds(LocalLog log, long offset) {
-return CompletableFuture.allOf(log.getSegments().stream()
-.filter(segment -> segment.getEndOffset() > offset)
-.map(segment -> log.openSegment(segment, segment.getEndOffset())
-.thenCompose(reader -> diskReader.submit(() -> {
-reader.readBatches(segment.getStartOffset(), reader.getEndOffset(), 1).release();
-return reader.readBatches(reader.getEndOffset() - 1, reader.getEndOffset(), 1).release();
-})))
-.toArray(CompletableFuture<?>[]::new));
-}
+     * Reads the first and the last batch of each segment that ends above {@code offset}. That marks a segment as damaged if its file is
+     * missing or short, or if the replay of the WAL has created it again.
+     */
+    public CompletableFuture<?> checkSegmentEnds(LocalLog log, long offset) {
+        return CompletableFuture.allOf(log.getSegments().stream()
+                .filter(segment -> segment.getEndOffset() > offset)
+                .map(segment -> log.openSegment(segment, segment.getEndOffset())
+                        .thenCompose(reader -> diskReader.submit(() -> {
+                            reader.readBatches(segment.getStartOffset(), reader.getEndOffset(), 1)
+                                    .release();
+                            return reader.readBatches(reader.getEndOffset() - 1, reader.getEndOffset(), 1)
+                                    .release();
+                        })))
+                .toArray(CompletableFuture<?>[]::new));
+    }
 
-/** Repeats a read that finds damage with a smaller size, down to {@code minRangeBytes}. */
+    /** Repeats a read that finds damage with a smaller size, down to {@code minRangeBytes}. */
     private CompletableFuture<ByteBuf> readRange(
             LocalLog log, LocalSegment segment, long offset, long limitOffset, int minRangeBytes) {
         return log.openSegment(segment, offset + 1)

@@ -37,9 +37,9 @@ public final class SegmentRepairer {
     private static final Duration RESPONSE_TIMEOUT = Duration.ofSeconds(5);
 
     /** A replica also refuses a request while it starts, or cannot open its file. */
-private static final int MAX_REFUSED_ROUND_COUNT = 10;
+    private static final int MAX_REFUSED_ROUND_COUNT = 10;
 
-private final NodeEnvironment environment;
+    private final NodeEnvironment environment;
     private final EventLoop loop;
     private final ClusterView cluster;
     private final LocalLog log;
@@ -47,14 +47,14 @@ private final NodeEnvironment environment;
     private final Supplier<Partition> partition;
     private final RangeReader rangeReader;
     private final Runnable repairListener;
-private final Runnable unrepairableListener;
+    private final Runnable unrepairableListener;
     private final Function<LocalSegment, CompletableFuture<?>> openSegmentHandler;
     private boolean running;
     private boolean stopped;
     private int sourceIndex;
 
-/** The consecutive rounds in which every other replica has refused batches that are damaged here. */
-private int refusedRoundCount;
+    /** The consecutive rounds in which every other replica has refused batches that are damaged here. */
+    private int refusedRoundCount;
 
     /** {@code partition} returns the current metadata, and {@code repairListener} runs after each repaired segment. {@code unrepairableListener} is called repeatedly while every other replica answers that it lacks the damaged batches. {@code openSegmentHandler} is called repeatedly while the damaged segment is open, and so cannot be repaired. */
     public SegmentRepairer(
@@ -65,7 +65,9 @@ private int refusedRoundCount;
             DiskBudget diskBudget,
             Supplier<Partition> partition,
             RangeReader rangeReader,
-            Runnable repairListener, Runnable unrepairableListener, Function<LocalSegment, CompletableFuture<?>> openSegmentHandler) {
+            Runnable repairListener,
+            Runnable unrepairableListener,
+            Function<LocalSegment, CompletableFuture<?>> openSegmentHandler) {
         this.environment = environment;
         this.loop = loop;
         this.cluster = cluster;
@@ -74,7 +76,7 @@ private int refusedRoundCount;
         this.partition = partition;
         this.rangeReader = rangeReader;
         this.repairListener = repairListener;
-this.unrepairableListener = unrepairableListener;
+        this.unrepairableListener = unrepairableListener;
         this.openSegmentHandler = openSegmentHandler;
     }
 
@@ -136,7 +138,7 @@ this.unrepairableListener = unrepairableListener;
         private long reservedBytes;
         private long nextOffset;
         private int failureCount;
-private int refusalCount;
+        private int refusalCount;
         private @Nullable Connection connection;
         private @Nullable Timer responseTimer;
 
@@ -184,14 +186,14 @@ private int refusalCount;
         @Override
         public void onFrame(ByteBuf response) {
             if (responseTimer == null || stopped || !response.isReadable()) {
-onClosed();
-return;
-}
-if (!response.readBoolean()) {
-refusalCount++;
-onClosed();
-return;
-}
+                onClosed();
+                return;
+            }
+            if (!response.readBoolean()) {
+                refusalCount++;
+                onClosed();
+                return;
+            }
             responseTimer.cancel();
             responseTimer = null;
             try {
@@ -221,21 +223,21 @@ return;
                         }
                     },
                     failure -> {
-recordFailedRound(failure);
-waitForSource();
-});
+                        recordFailedRound(failure);
+                        waitForSource();
+                    });
         }
 
         private void recordFailedRound(Throwable ownFailure) {
-boolean isRefused = refusalCount >= getSources().size() && ownFailure instanceof CorruptDataException;
-refusalCount = 0;
-refusedRoundCount = isRefused ? refusedRoundCount + 1 : 0;
-if (refusedRoundCount >= MAX_REFUSED_ROUND_COUNT) {
-unrepairableListener.run();
-}
-}
+            boolean isRefused = refusalCount >= getSources().size() && ownFailure instanceof CorruptDataException;
+            refusalCount = 0;
+            refusedRoundCount = isRefused ? refusedRoundCount + 1 : 0;
+            if (refusedRoundCount >= MAX_REFUSED_ROUND_COUNT) {
+                unrepairableListener.run();
+            }
+        }
 
-/** Keeps the copied batches, whose source may be unavailable at the next attempt. */
+        /** Keeps the copied batches, whose source may be unavailable at the next attempt. */
         private void waitForSource() {
             if (nextOffset == segment.getStartOffset()) {
                 abortTransfer();
@@ -247,9 +249,9 @@ unrepairableListener.run();
 
         private void appendBatches(ByteBuf batches) throws CorruptDataException {
             nextOffset = RecordBatches.verifyBatches(batches, nextOffset, segment.getEpoch());
-failureCount = 0;
-refusalCount = 0;
-refusedRoundCount = 0;
+            failureCount = 0;
+            refusalCount = 0;
+            refusedRoundCount = 0;
             loop.handleCompletion(
                     repair.appendBatches(batches.retain()),
                     ignored -> {

@@ -1,7 +1,7 @@
 package io.tierlog.server.operator;
 
-import io.tierlog.common.OffsetRange;
 import io.tierlog.broker.LogService;
+import io.tierlog.common.OffsetRange;
 import io.tierlog.common.PartitionId;
 import io.tierlog.common.RequestException;
 import io.tierlog.common.io.Worker;
@@ -105,14 +105,24 @@ public final class OperatorHandler implements OperatorDispatcher.Handler {
                                         partitionId,
                                         Objects.requireNonNullElse(recover.abandonedBrokerIds(), List.of()),
                                         Boolean.TRUE.equals(recover.provenOnly()),
-Boolean.TRUE.equals(recover.keepUnproven()),
+                                        Boolean.TRUE.equals(recover.keepUnproven()),
                                         Boolean.TRUE.equals(recover.skipUnreadable()))
                                 .withRequester(requester));
             case OperatorRequest.DiscardObject(String topic, int partitionIndex, long startOffset, long endOffset) ->
-callForPartition(topic, partitionIndex, partitionId -> new ControllerRequest.DiscardObject(partitionId, new OffsetRange(startOffset, endOffset)).withRequester(requester)).thenApply(_ -> true);
-case OperatorRequest.DiscardTail(String topic, int partitionIndex, boolean validateOnly) ->
-callForPartition(topic, partitionIndex, partitionId -> new ControllerRequest.DiscardTail(partitionId, validateOnly).withRequester(requester));
-case OperatorRequest.ListRetainedFiles list -> export.listFiles(permissions, list);
+                callForPartition(
+                                topic,
+                                partitionIndex,
+                                partitionId -> new ControllerRequest.DiscardObject(
+                                                partitionId, new OffsetRange(startOffset, endOffset))
+                                        .withRequester(requester))
+                        .thenApply(_ -> true);
+            case OperatorRequest.DiscardTail(String topic, int partitionIndex, boolean validateOnly) ->
+                callForPartition(
+                        topic,
+                        partitionIndex,
+                        partitionId ->
+                                new ControllerRequest.DiscardTail(partitionId, validateOnly).withRequester(requester));
+            case OperatorRequest.ListRetainedFiles list -> export.listFiles(permissions, list);
             case OperatorRequest.ReadRetainedFile read -> export.readChunk(permissions, read);
         };
     }

@@ -1,9 +1,9 @@
 package io.tierlog.server.operator;
 
-import io.tierlog.metadata.rpc.ControllerRequest;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.tierlog.common.OffsetRange;
 import io.tierlog.metadata.Hold;
+import io.tierlog.metadata.rpc.ControllerRequest;
 import io.tierlog.metadata.rpc.PartitionCopies;
 import io.tierlog.tiering.OffsetLocation;
 import io.tierlog.tiering.tail.StreamEnd;
@@ -120,18 +120,20 @@ public sealed interface OperatorRequest<R> {
     record DescribeCopies(String topic, int partitionIndex) implements OperatorRequest<PartitionCopies> {}
 
     /** Turns the offsets of one segment object, as {@link VerifyChain} has reported them, into a gap. Any broker answers it with true. */
-record DiscardObject(String topic, int partitionIndex, long startOffset, long endOffset) implements OperatorRequest<Boolean> {}
+    record DiscardObject(String topic, int partitionIndex, long startOffset, long endOffset)
+            implements OperatorRequest<Boolean> {}
 
-/** Gives up the records inside a partition's gaps that tail objects hold. Any broker answers it. */
-record DiscardTail(String topic, int partitionIndex, boolean validateOnly) implements OperatorRequest<ControllerRequest.DiscardedTail> {}
+    /** Gives up the records inside a partition's gaps that tail objects hold. Any broker answers it. */
+    record DiscardTail(String topic, int partitionIndex, boolean validateOnly)
+            implements OperatorRequest<ControllerRequest.DiscardedTail> {}
 
-/** Resumes a read-only partition after its longest surviving log, and returns the skipped offsets. Any broker answers it. */
+    /** Resumes a read-only partition after its longest surviving log, and returns the skipped offsets. Any broker answers it. */
     record RecoverPartition(
             String topic,
             int partitionIndex,
             @Nullable List<Integer> abandonedBrokerIds,
             @Nullable Boolean provenOnly,
-@Nullable Boolean keepUnproven,
+            @Nullable Boolean keepUnproven,
             @Nullable Boolean skipUnreadable)
             implements OperatorRequest<OffsetRange> {
         /** Creates a request that is refused unless every broker is active. */

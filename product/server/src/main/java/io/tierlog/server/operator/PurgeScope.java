@@ -1,13 +1,13 @@
 package io.tierlog.server.operator;
 
-import io.tierlog.metadata.Partition;
-import io.tierlog.metadata.Topic;
-import io.tierlog.metadata.TailExtent;
-import java.util.Optional;
 import io.tierlog.common.PartitionId;
 import io.tierlog.metadata.MetadataImage;
+import io.tierlog.metadata.Partition;
 import io.tierlog.metadata.PendingDeletion;
+import io.tierlog.metadata.TailExtent;
+import io.tierlog.metadata.Topic;
 import java.util.List;
+import java.util.Optional;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -36,21 +36,24 @@ public record PurgeScope(
             return "%d object deletions are queued".formatted(queuedCount);
         }
         if (image.tail().isDeletedBelow(tailStreamIdLimit)) {
-return null;
-}
-return "the tail objects are not deleted yet" + image.tail().streams().headMap(tailStreamIdLimit).values().stream()
-.flatMap(stream -> stream.extents().stream())
-.flatMap(extent -> describeKeptExtent(image, extent).stream())
-.findFirst()
-.orElse("");
-}
+            return null;
+        }
+        return "the tail objects are not deleted yet"
+                + image.tail().streams().headMap(tailStreamIdLimit).values().stream()
+                        .flatMap(stream -> stream.extents().stream())
+                        .flatMap(extent -> describeKeptExtent(image, extent).stream())
+                        .findFirst()
+                        .orElse("");
+    }
 
-private static Optional<String> describeKeptExtent(MetadataImage image, TailExtent extent) {
-Topic topic = image.getTopic(extent.partitionId().topicId());
-Partition partition = image.getPartition(extent.partitionId());
-return topic == null || partition == null || !extent.overlapsLostRange(partition.remoteLog())
-? Optional.empty()
-: Optional.of(", and are kept for their records inside a gap until 'tierlog partition discard --topic %s --partition %d --tail-objects'".formatted(topic.name(), extent.partitionId().index()));
+    private static Optional<String> describeKeptExtent(MetadataImage image, TailExtent extent) {
+        Topic topic = image.getTopic(extent.partitionId().topicId());
+        Partition partition = image.getPartition(extent.partitionId());
+        return topic == null || partition == null || !extent.overlapsLostRange(partition.remoteLog())
+                ? Optional.empty()
+                : Optional.of(
+                        ", and are kept for their records inside a gap until 'tierlog partition discard --topic %s --partition %d --tail-objects'"
+                                .formatted(topic.name(), extent.partitionId().index()));
     }
 
     private boolean includesDeletion(PendingDeletion deletion) {

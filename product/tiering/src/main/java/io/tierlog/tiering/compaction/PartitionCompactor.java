@@ -148,7 +148,8 @@ public final class PartitionCompactor {
                             .thenAccept(pageEntries::addAll);
                 })
                 .thenApply(_ -> Stream.concat(pageEntries.stream(), chain.remoteLog().segments().stream())
-                        .filter(entry -> !CompactionLimits.isPurged(replica, entry) && !chain.remoteLog().isDiscarded(entry))
+                        .filter(entry -> !CompactionLimits.isPurged(replica, entry)
+                                && !chain.remoteLog().isDiscarded(entry))
                         .toList());
     }
 

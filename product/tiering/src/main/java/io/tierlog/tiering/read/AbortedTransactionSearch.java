@@ -1,10 +1,10 @@
 package io.tierlog.tiering.read;
 
-import io.tierlog.metadata.RemoteLog;
 import io.tierlog.common.OffsetRange;
 import io.tierlog.common.SortedLists;
 import io.tierlog.common.transaction.AbortedTransaction;
 import io.tierlog.common.transaction.OpenTransaction;
+import io.tierlog.metadata.RemoteLog;
 import io.tierlog.metadata.RemoteSegment;
 import io.tierlog.objectformat.SegmentFooter;
 import io.tierlog.tiering.context.RemoteChain;
@@ -58,9 +58,9 @@ final class AbortedTransactionSearch {
         CompletableFuture<Void> loads = CompletableFuture.completedFuture(null);
         for (RemoteSegment entry : entries) {
             if (countsAsGap(entry)) {
-continue;
-}
-RemoteSegment previous = previousEntry;
+                continue;
+            }
+            RemoteSegment previous = previousEntry;
             previousEntry = entry;
             // Entries are compacted in offset order, so no aborted record precedes a compacted one.
             if (previous != null && previous.endOffset() < entry.startOffset() && !entry.isCompacted()) {
@@ -85,20 +85,21 @@ RemoteSegment previous = previousEntry;
     }
 
     /**
- * Returns whether the outcomes in a discarded object are unknown. An entry without aborts proves them, unless another gap adjoins it.
- * Only a later object shows which transactions have ended in a gap, so without one the aborts of {@code entry} fail the search.
- */
-private boolean countsAsGap(RemoteSegment entry) {
-RemoteLog log = chain.remoteLog();
-if (!log.isDiscarded(entry)) {
-return false;
-}
-long nextOffset = log.skipGaps(entry.endOffset());
-boolean adjoinsGap = nextOffset > entry.endOffset() || (previousEntry != null && previousEntry.endOffset() < entry.startOffset());
-return nextOffset < log.endOffset() && (adjoinsGap || !entry.hasFooter() || entry.abortedOffsetCount() > 0);
-}
+     * Returns whether the outcomes in a discarded object are unknown. An entry without aborts proves them, unless another gap adjoins it.
+     * Only a later object shows which transactions have ended in a gap, so without one the aborts of {@code entry} fail the search.
+     */
+    private boolean countsAsGap(RemoteSegment entry) {
+        RemoteLog log = chain.remoteLog();
+        if (!log.isDiscarded(entry)) {
+            return false;
+        }
+        long nextOffset = log.skipGaps(entry.endOffset());
+        boolean adjoinsGap = nextOffset > entry.endOffset()
+                || (previousEntry != null && previousEntry.endOffset() < entry.startOffset());
+        return nextOffset < log.endOffset() && (adjoinsGap || !entry.hasFooter() || entry.abortedOffsetCount() > 0);
+    }
 
-/**
+    /**
      * Aborts the transactions whose markers are in the gap between two entries. Such a gap lies below an object that a recovery
      * has attached, so no leader has seen them open after it. A read never crosses a gap, so clients need no marker.
      */

@@ -135,7 +135,7 @@ final class ReadAhead {
                     catalog.loadEntries(read.chain(), offset, read.clientKey());
             RemoteSegment segment = entries.isDone() ? RemoteChain.findEntry(entries.resultNow(), offset) : null;
             if (segment == null || read.chain().remoteLog().isDiscarded(segment)) {
-break;
+                break;
             }
             long startPosition = position - segmentPosition;
             if (startPosition < segment.sizeBytes()) {

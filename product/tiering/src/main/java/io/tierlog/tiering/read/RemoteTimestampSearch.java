@@ -127,16 +127,18 @@ final class RemoteTimestampSearch {
         return new Node(
                 new OffsetRange(page.startOffset(), page.endOffset()),
                 page.maxTimestamp(),
-                () -> catalog.loadPage(chain, page, CLIENT_KEY)
-                        .thenApply(this::createSegmentNodes),
+                () -> catalog.loadPage(chain, page, CLIENT_KEY).thenApply(this::createSegmentNodes),
                 null);
     }
 
     private List<Node> createSegmentNodes(List<RemoteSegment> entries) {
-return entries.stream().filter(entry -> !chain.remoteLog().isDiscarded(entry)).map(this::createSegmentNode).toList();
-}
+        return entries.stream()
+                .filter(entry -> !chain.remoteLog().isDiscarded(entry))
+                .map(this::createSegmentNode)
+                .toList();
+    }
 
-private Node createSegmentNode(RemoteSegment segment) {
+    private Node createSegmentNode(RemoteSegment segment) {
         return new Node(
                 new OffsetRange(segment.startOffset(), segment.endOffset()),
                 segment.maxTimestamp(),
@@ -161,9 +163,10 @@ private Node createSegmentNode(RemoteSegment segment) {
     }
 
     /** The maximum of a page with a gap may be that of a discarded object. */
-private boolean isInsideRange(Node node) {
+    private boolean isInsideRange(Node node) {
         return range.startOffset() <= node.offsets().startOffset()
                 && node.offsets().endOffset() <= range.endOffset()
-&& chain.remoteLog().gaps().stream().noneMatch(gap -> node.offsets().containsOffset(gap.startOffset()));
+                && chain.remoteLog().gaps().stream()
+                        .noneMatch(gap -> node.offsets().containsOffset(gap.startOffset()));
     }
 }

@@ -185,10 +185,10 @@ public final class ReplicaReader {
                             ? remoteLog.pages().getLast().endOffset()
                             : remoteLog.segments().getLast().endOffset();
                     // An operator may have given up the last objects.
-long offset = remoteLog.findOffsetBefore(endOffset);
-return offset < remoteLog.getRetainedStartOffset()
-? CompletableFuture.completedFuture(new byte[0])
-: coldReads.readProducerSnapshot(replica.getChain(), offset);
+                    long offset = remoteLog.findOffsetBefore(endOffset);
+                    return offset < remoteLog.getRetainedStartOffset()
+                            ? CompletableFuture.completedFuture(new byte[0])
+                            : coldReads.readProducerSnapshot(replica.getChain(), offset);
                 },
                 _ -> {});
     }

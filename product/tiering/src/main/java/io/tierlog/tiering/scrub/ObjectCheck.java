@@ -105,9 +105,10 @@ final class ObjectCheck {
                         return CompletableFuture.completedFuture(new Progress(limitOffset));
                     }
                     if (chain.remoteLog().isDiscarded(entry.get())) {
-return CompletableFuture.completedFuture(new Progress(entry.get().endOffset()));
-}
-return entry.get().commitTimeMs() > maxCommitTimeMs
+                        return CompletableFuture.completedFuture(
+                                new Progress(entry.get().endOffset()));
+                    }
+                    return entry.get().commitTimeMs() > maxCommitTimeMs
                             ? CompletableFuture.completedFuture(new Progress(
                                     offset, OptionalLong.of(entry.get().commitTimeMs())))
                             : enqueueCheck(chain.formatSegmentKey(entry.get()), entry.get());
@@ -129,7 +130,10 @@ return entry.get().commitTimeMs() > maxCommitTimeMs
                 .handle((entries, error) -> {
                     // An unreadable page does not prove that the object has been replaced.
                     boolean isCurrent = error != null
-                            || entries.stream().filter(entry -> !chain.remoteLog().isDiscarded(entry)).map(chain::formatSegmentKey).anyMatch(key::equals);
+                            || entries.stream()
+                                    .filter(entry -> !chain.remoteLog().isDiscarded(entry))
+                                    .map(chain::formatSegmentKey)
+                                    .anyMatch(key::equals);
                     if (!isCurrent) {
                         health.withdrawDamage(key);
                     }

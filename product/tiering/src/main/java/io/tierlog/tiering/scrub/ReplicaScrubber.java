@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.tierlog.common.OffsetRange;
 import io.tierlog.common.format.RecordBatches;
 import io.tierlog.common.io.Clock;
+import io.tierlog.metadata.OpenUpload;
 import io.tierlog.metadata.RemoteLog;
 import io.tierlog.objectformat.ObjectKeys;
 import io.tierlog.storage.LocalLog;
@@ -81,9 +82,12 @@ public final class ReplicaScrubber {
         for (String key : damagedKeys) {
             ObjectKeys.ParsedKey parsedKey = ObjectKeys.parseKey(key);
             Long recheckNanos = recheckNanosByKey.get(key);
-            if (parsedKey != null
-                    && parsedKey.partitionId().equals(replica.getPartitionId())
-                    && (recheckNanos == null || hasPassed(recheckNanos))) {
+            if (parsedKey == null || !parsedKey.partitionId().equals(replica.getPartitionId())) {
+                continue;
+            }
+            if (isDiscarded(parsedKey.upload())) {
+                health.withdrawDamage(key);
+            } else if (recheckNanos == null || hasPassed(recheckNanos)) {
                 recheckNanosByKey.put(key, computeDeadlineNanos(config.getCheckDelay()));
                 long offset = Math.max(
                         parsedKey.upload().startOffset(), replica.getRemoteLog().getRetainedStartOffset());
@@ -93,6 +97,11 @@ public final class ReplicaScrubber {
             }
         }
         return replica.isEpochMarkerCommitted() ? recheckRecordedDamage() : null;
+    }
+
+    private boolean isDiscarded(OpenUpload object) {
+        return object.kind() != OpenUpload.Kind.MANIFEST_PAGE
+                && replica.getRemoteLog().skipGaps(object.startOffset()) > object.startOffset();
     }
 
     /** Checks the next object of {@link RemoteLog#damagedRanges}, which another process may have found. */

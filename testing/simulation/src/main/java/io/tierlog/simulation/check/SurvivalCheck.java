@@ -1,9 +1,9 @@
 package io.tierlog.simulation.check;
 
-import io.tierlog.metadata.RestoreState;
 import io.tierlog.common.OffsetRange;
 import io.tierlog.common.PartitionId;
 import io.tierlog.metadata.Partition;
+import io.tierlog.metadata.RestoreState;
 import io.tierlog.simulatedio.SimulatedDisk;
 import io.tierlog.simulation.check.StoredRecords.StoredRecord;
 import io.tierlog.simulation.cluster.SimulatedBroker;
@@ -46,7 +46,6 @@ public final class SurvivalCheck {
     private final Map<Integer, SimulatedDisk.Snapshot> detachedDisks = new LinkedHashMap<>();
     /** The partitions whose recovery the operator has confirmed without some replicas. */
     private final Set<PartitionId> confirmedPartitions = new HashSet<>();
-    
 
     /** The offsets inside gaps whose records had a copy when the gap was recorded, unless an incident has destroyed it. */
     private final Map<PartitionId, SortedSet<Long>> skippedCopies = new LinkedHashMap<>();
@@ -133,12 +132,13 @@ public final class SurvivalCheck {
     }
 
     private boolean lacksMinimumIsrSinceRestore(PartitionId partitionId) {
-RestoreState restore = cluster.getImage().restoreState();
-return restore != null
-&& restore.listMissingDirectories().size() >= cluster.getPartition(partitionId).state().minIsrSize();
-}
+        RestoreState restore = cluster.getImage().restoreState();
+        return restore != null
+                && restore.listMissingDirectories().size()
+                        >= cluster.getPartition(partitionId).state().minIsrSize();
+    }
 
-/** Records offsets inside a gap whose records must stay on a disk. */
+    /** Records offsets inside a gap whose records must stay on a disk. */
     public void addSkippedCopies(PartitionId partitionId, OffsetRange offsets) {
         LongStream.range(offsets.startOffset(), offsets.endOffset())
                 .forEach(offset -> skippedCopies

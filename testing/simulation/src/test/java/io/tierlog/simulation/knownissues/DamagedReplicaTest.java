@@ -8,10 +8,10 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
-import java.util.HexFormat;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -82,14 +82,14 @@ class DamagedReplicaTest extends KnownIssueFixture {
 
     private void produceValues() {
         orders = createTopic("orders", FIRST_BROKERS, Map.of("segment.bytes", "10000000"));
-        
-Random random = new Random(1);
+
+        Random random = new Random(1);
         for (int index = 0; index < 40; index++) {
             byte[] content = new byte[2_000];
             random.nextBytes(content);
             expectedValues.add(HexFormat.of().formatHex(content));
             produceValue(orders, expectedValues.getLast());
-simulation.runFor(Duration.ofMillis(300));
+            simulation.runFor(Duration.ofMillis(300));
         }
         // A checkpoint frees the WAL.
         runForSeconds(60);
@@ -97,6 +97,10 @@ simulation.runFor(Duration.ofMillis(300));
     }
 
     private Path findSegmentPath(int brokerId) {
-        return cluster.getBroker(brokerId).findLog(orders).getSegments().getFirst().getPath();
+        return cluster.getBroker(brokerId)
+                .findLog(orders)
+                .getSegments()
+                .getFirst()
+                .getPath();
     }
 }

@@ -68,7 +68,8 @@ class DiscardedObjectTest extends KnownIssueFixture {
         sendToController(new ControllerRequest.RecoverPartition(orders, List.of(), false, false, true));
         cluster.waitUntilHealthy();
 
-        assertThat(sendToController(new ControllerRequest.DiscardTail(orders, true)).ranges())
+        assertThat(sendToController(new ControllerRequest.DiscardTail(orders, true))
+                        .ranges())
                 .containsExactly(new OffsetRange(1, 3));
         runForSeconds(60);
         assertThat(store.getBucket().getKeys()).containsAll(keys);

@@ -202,20 +202,20 @@ class LostTailIssuesTest extends KnownIssueFixture {
     }
 
     @Test
-@ExpectedFailure("A complete log is not elected if its broker was fenced while the others formed a minimum ISR")
-void electsTheCompleteLogOfTheBrokerThatWasFencedFirst() {
-PartitionId orders = createTopic("orders", FIRST_BROKERS, LOCAL_ACK);
-produceValue(orders, "first");
-killBrokers(List.of(1));
-simulation.runUntil(() -> !getState(orders).isr().contains(1));
-eraseBrokers(List.of(2, 3));
-startBrokers(FIRST_BROKERS);
-runForSeconds(20);
+    @ExpectedFailure("A complete log is not elected if its broker was fenced while the others formed a minimum ISR")
+    void electsTheCompleteLogOfTheBrokerThatWasFencedFirst() {
+        PartitionId orders = createTopic("orders", FIRST_BROKERS, LOCAL_ACK);
+        produceValue(orders, "first");
+        killBrokers(List.of(1));
+        simulation.runUntil(() -> !getState(orders).isr().contains(1));
+        eraseBrokers(List.of(2, 3));
+        startBrokers(FIRST_BROKERS);
+        runForSeconds(20);
 
-assertPromise(() -> assertThat(getState(orders).hasWritableLeader()).isTrue());
-}
+        assertPromise(() -> assertThat(getState(orders).hasWritableLeader()).isTrue());
+    }
 
-/** Runs {@code writes} without a quorum, and starts the replicas with their earlier disks during a store outage. */
+    /** Runs {@code writes} without a quorum, and starts the replicas with their earlier disks during a store outage. */
     private void rollBackDisksAfter(PartitionId partitionId, Runnable writes) {
         rollBackDisksAfter(partitionId, writes, () -> store.setOutage(true));
     }

@@ -2,10 +2,10 @@ package io.tierlog.simulation.knownissues;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.List;
 import io.tierlog.common.PartitionId;
 import io.tierlog.metadata.rpc.ControllerRequest;
 import java.util.Collection;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** A name that has passed to another topic after the snapshot of a restore. */
@@ -28,39 +28,39 @@ class RestoredTopicNameTest extends KnownIssueFixture {
     }
 
     @Test
-void keepsADeletionThatFollowsTheRestore() {
-PartitionId orders = createTopic("orders", FIRST_BROKERS, LOCAL_ACK);
-restoreWithoutALateBroker();
-sendToController(new ControllerRequest.DeleteTopic(orders.topicId()));
-startBrokers(List.of(3));
-assertThat(cluster.getImage().getTopic("orders")).isNull();
-}
+    void keepsADeletionThatFollowsTheRestore() {
+        PartitionId orders = createTopic("orders", FIRST_BROKERS, LOCAL_ACK);
+        restoreWithoutALateBroker();
+        sendToController(new ControllerRequest.DeleteTopic(orders.topicId()));
+        startBrokers(List.of(3));
+        assertThat(cluster.getImage().getTopic("orders")).isNull();
+    }
 
-@Test
-void keepsAnUndeleteThatFollowsTheRestore() {
-PartitionId orders = createTopic("orders", FIRST_BROKERS, LOCAL_ACK);
-produceValue(orders, "first");
-sendToController(new ControllerRequest.DeleteTopic(orders.topicId()));
-runForSeconds(5);
-restoreWithoutALateBroker();
-sendToController(new ControllerRequest.UndeleteTopic(orders.topicId(), "orders"));
-startBrokers(List.of(3));
-runForSeconds(15);
-assertThat(cluster.getImage().getTopic("orders")).isNotNull();
-assertThat(consumeTopic("orders")).containsExactly("first");
-}
+    @Test
+    void keepsAnUndeleteThatFollowsTheRestore() {
+        PartitionId orders = createTopic("orders", FIRST_BROKERS, LOCAL_ACK);
+        produceValue(orders, "first");
+        sendToController(new ControllerRequest.DeleteTopic(orders.topicId()));
+        runForSeconds(5);
+        restoreWithoutALateBroker();
+        sendToController(new ControllerRequest.UndeleteTopic(orders.topicId(), "orders"));
+        startBrokers(List.of(3));
+        runForSeconds(15);
+        assertThat(cluster.getImage().getTopic("orders")).isNotNull();
+        assertThat(consumeTopic("orders")).containsExactly("first");
+    }
 
-/** Broker 3 stays stopped, with assignments that are newer than every snapshot. */
-private void restoreWithoutALateBroker() {
-store.setOutage(true);
-killBrokers(List.of(3));
-startBrokers(List.of(3));
-runForSeconds(2);
-restoreControllers();
-startBrokers(List.of(1, 2));
-}
+    /** Broker 3 stays stopped, with assignments that are newer than every snapshot. */
+    private void restoreWithoutALateBroker() {
+        store.setOutage(true);
+        killBrokers(List.of(3));
+        startBrokers(List.of(3));
+        runForSeconds(2);
+        restoreControllers();
+        startBrokers(List.of(1, 2));
+    }
 
-private PartitionId deleteTopicDuringStoreOutage() {
+    private PartitionId deleteTopicDuringStoreOutage() {
         PartitionId deleted = createTopic("orders", FIRST_BROKERS, LOCAL_ACK);
         produceValue(deleted, "deleted");
         runForSeconds(5);

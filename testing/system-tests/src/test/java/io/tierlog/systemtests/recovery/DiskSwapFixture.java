@@ -121,7 +121,10 @@ abstract class DiskSwapFixture {
 
     /** Recovers the partition, and requires that exactly {@code expectedValues} precede the gap. */
     void recoverAndVerify(String... options) throws Exception {
-JsonNode result = runRecovery(Stream.concat(Stream.of("--accept-data-loss", "--json"), Stream.of(options)).toArray(String[]::new)).requireSuccess().parseJson();
+        JsonNode result = runRecovery(Stream.concat(Stream.of("--accept-data-loss", "--json"), Stream.of(options))
+                        .toArray(String[]::new))
+                .requireSuccess()
+                .parseJson();
         assertThat(result.get("gapStartOffset").asLong()).isEqualTo(expectedValues.size());
         assertThat(produceValues(1).getFirst())
                 .isGreaterThanOrEqualTo(result.get("gapEndOffset").asLong());

@@ -3,12 +3,10 @@ package io.tierlog.systemtests.recovery;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tierlog.cli.cluster.NodeName;
-import io.tierlog.simulatedio.ExpectedFailure;
 import io.tierlog.systemtests.harness.Conditions;
 import io.tierlog.systemtests.harness.TestClients;
 import io.tierlog.systemtests.harness.TestCluster;
 import java.nio.file.Files;
-import java.time.Duration;
 import java.util.List;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.common.TopicPartition;
@@ -39,13 +37,22 @@ class MissingNewestObjectTest {
                 "status names key=" + newestKey,
                 () -> cluster.runCommand("status").stdout().contains(newestKey));
 
-RecoveryData.discardObject(cluster, PARTITION, 0, true).requireExitCode(1);
-assertThat(RecoveryData.discardObject(cluster, PARTITION, 1, false).requireExitCode(2).stderr()).contains(newestKey, "offsets 1 to 1");
-RecoveryData.discardObject(cluster, PARTITION, 1, true).requireSuccess();
+        RecoveryData.discardObject(cluster, PARTITION, 0, true).requireExitCode(1);
+        assertThat(RecoveryData.discardObject(cluster, PARTITION, 1, false)
+                        .requireExitCode(2)
+                        .stderr())
+                .contains(newestKey, "offsets 1 to 1");
+        RecoveryData.discardObject(cluster, PARTITION, 1, true).requireSuccess();
 
-assertThat(clients.produceValues(PARTITION, List.of("third"))).containsExactly(2L);
-assertThat(cluster.runCommand("consume", "--topic=events").requireSuccess().stdout().lines()).containsExactly("first", "third");
-cluster.runCommand("verify", "--topic=events").requireSuccess();
-Conditions.waitUntil("status no longer names key=" + newestKey, () -> !cluster.runCommand("status").stdout().contains(newestKey));
-}
+        assertThat(clients.produceValues(PARTITION, List.of("third"))).containsExactly(2L);
+        assertThat(cluster.runCommand("consume", "--topic=events")
+                        .requireSuccess()
+                        .stdout()
+                        .lines())
+                .containsExactly("first", "third");
+        cluster.runCommand("verify", "--topic=events").requireSuccess();
+        Conditions.waitUntil(
+                "status no longer names key=" + newestKey,
+                () -> !cluster.runCommand("status").stdout().contains(newestKey));
+    }
 }

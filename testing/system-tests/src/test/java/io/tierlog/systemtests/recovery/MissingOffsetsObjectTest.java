@@ -1,12 +1,10 @@
 package io.tierlog.systemtests.recovery;
 
-import static io.tierlog.simulatedio.ExpectedFailures.assertPromise;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tierlog.cli.cluster.NodeName;
 import io.tierlog.metadata.Topic;
 import io.tierlog.objectformat.ObjectKeys;
-import io.tierlog.simulatedio.ExpectedFailure;
 import io.tierlog.systemtests.harness.Conditions;
 import io.tierlog.systemtests.harness.TestClients;
 import io.tierlog.systemtests.harness.TestCluster;
@@ -46,12 +44,18 @@ class MissingOffsetsObjectTest {
         cluster.eraseNodes(cluster.listNodes(NodeName.Kind.BROKER));
         cluster.startNodes();
 
-assertThat(tryCommitOffset(3, Duration.ofSeconds(3))).isFalse();
-RecoveryData.discardObject(cluster, offsetsPartition, 0, true).requireSuccess();
+        assertThat(tryCommitOffset(3, Duration.ofSeconds(3))).isFalse();
+        RecoveryData.discardObject(cluster, offsetsPartition, 0, true).requireSuccess();
 
-assertThat(clients.getAdmin().listConsumerGroupOffsets("billing").partitionsToOffsetAndMetadata().get().get(PARTITION).offset()).isEqualTo(2);
-assertThat(tryCommitOffset(3, Conditions.TIMEOUT)).isTrue();
-}
+        assertThat(clients.getAdmin()
+                        .listConsumerGroupOffsets("billing")
+                        .partitionsToOffsetAndMetadata()
+                        .get()
+                        .get(PARTITION)
+                        .offset())
+                .isEqualTo(2);
+        assertThat(tryCommitOffset(3, Conditions.TIMEOUT)).isTrue();
+    }
 
     private boolean tryCommitOffset(long offset, Duration timeout) throws IOException {
         try (var consumer =

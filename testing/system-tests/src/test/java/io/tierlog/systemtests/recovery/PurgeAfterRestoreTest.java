@@ -1,9 +1,6 @@
 package io.tierlog.systemtests.recovery;
 
-import static io.tierlog.simulatedio.ExpectedFailures.assertPromise;
-
 import io.tierlog.cli.cluster.NodeName;
-import io.tierlog.simulatedio.ExpectedFailure;
 import io.tierlog.systemtests.harness.Conditions;
 import io.tierlog.systemtests.harness.TestClients;
 import io.tierlog.systemtests.harness.TestCluster;
@@ -43,8 +40,7 @@ class PurgeAfterRestoreTest {
                 .requireSuccess();
         cluster.startNodes(STOPPED_BROKER);
 
-        Conditions.waitUntil(
-                STOPPED_BROKER + " has no segment file", Duration.ofSeconds(30), () -> !hasSegmentFile());
+        Conditions.waitUntil(STOPPED_BROKER + " has no segment file", Duration.ofSeconds(30), () -> !hasSegmentFile());
     }
 
     private boolean hasSegmentFile() throws IOException {

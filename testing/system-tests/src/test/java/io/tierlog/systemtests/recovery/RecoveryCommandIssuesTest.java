@@ -1,11 +1,9 @@
 package io.tierlog.systemtests.recovery;
 
-import static io.tierlog.simulatedio.ExpectedFailures.assertPromise;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tierlog.cli.cluster.NodeName;
 import io.tierlog.objectstore.ObjectStore;
-import io.tierlog.simulatedio.ExpectedFailure;
 import io.tierlog.systemtests.harness.CommandResult;
 import io.tierlog.systemtests.harness.Conditions;
 import io.tierlog.systemtests.harness.Programs;

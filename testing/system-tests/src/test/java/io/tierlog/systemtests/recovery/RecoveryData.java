@@ -13,10 +13,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
 import java.util.stream.IntStream;
-import org.apache.kafka.clients.admin.DeleteRecordsOptions;
-import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.common.TopicPartition;
 
 /** Records and objects for the tests of verify and restore. */
@@ -70,8 +67,15 @@ final class RecoveryData {
     }
 
     /** Runs {@code partition discard} for the object with {@code offset}. */
-    static CommandResult discardObject(TestCluster cluster, TopicPartition partition, long offset, boolean isConfirmed) throws Exception {
-        return cluster.runCommand("partition", "discard", "--topic=" + partition.topic(), "--partition=" + partition.partition(), "--object-at=" + offset, "--accept-data-loss=" + isConfirmed);
+    static CommandResult discardObject(TestCluster cluster, TopicPartition partition, long offset, boolean isConfirmed)
+            throws Exception {
+        return cluster.runCommand(
+                "partition",
+                "discard",
+                "--topic=" + partition.topic(),
+                "--partition=" + partition.partition(),
+                "--object-at=" + offset,
+                "--accept-data-loss=" + isConfirmed);
     }
 
     static CommandResult restoreCluster(TestCluster cluster) throws IOException, InterruptedException {

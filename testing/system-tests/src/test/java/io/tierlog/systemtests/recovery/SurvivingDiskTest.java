@@ -38,9 +38,10 @@ class SurvivingDiskTest extends DiskSwapFixture {
         cluster.startNodes();
 
         awaitReadOnlyElection();
-// All replicas have stopped together, which one disk cannot prove.
-assertThat(runRecovery("--keep-unproven").requireExitCode(2).stderr()).contains("starts the gap at offset 1000");
-recoverAndVerify("--keep-unproven");
+        // All replicas have stopped together, which one disk cannot prove.
+        assertThat(runRecovery("--keep-unproven").requireExitCode(2).stderr())
+                .contains("starts the gap at offset 1000");
+        recoverAndVerify("--keep-unproven");
     }
 
     @Test
