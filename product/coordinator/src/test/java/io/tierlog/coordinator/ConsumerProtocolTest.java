@@ -357,12 +357,21 @@ class ConsumerProtocolTest {
 
     @ParameterizedTest
     @ValueSource(
-            strings = {"(", "a\\1", "((a{1000}){1000}){1000}", "(((a{1,99}){1,99}){1,99}){99,}", "((a?){100}){50}"})
+            strings = {"(", "a\\1", "((a{1000}){1000}){1000}", "(((a{1,99}){1,99}){1,99}){99,}"})
     void refusesInvalidOrExplosiveRegularExpression(String regex) {
         Member member = new Member(null);
         assertThat(broker.awaitRefusal(
                         member.sendHeartbeat(member.createRequest().setSubscribedTopicRegex(regex))))
                 .isEqualTo(Errors.INVALID_REGULAR_EXPRESSION);
+        assertThat(broker.await(broker.coordinator.listGroups())).isEmpty();
+    }
+
+    @Test
+    void refusesRegularExpressionAboveInstructionLimit() {
+        Member member = new Member(null);
+        assertThat(broker.awaitRefusal(
+                        member.sendHeartbeat(member.createRequest().setSubscribedTopicRegex("((a?){100}){50}"))))
+                .isEqualTo(Errors.INVALID_REQUEST);
         assertThat(broker.await(broker.coordinator.listGroups())).isEmpty();
     }
 

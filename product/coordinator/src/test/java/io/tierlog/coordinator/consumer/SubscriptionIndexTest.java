@@ -23,6 +23,7 @@ class SubscriptionIndexTest {
         assertThatThrownBy(entry::checkResolution)
                 .isInstanceOfSatisfying(
                         RequestException.class,
-                        refusal -> assertThat(refusal.getError()).isEqualTo(Errors.INVALID_REGULAR_EXPRESSION));
+                        refusal -> assertThat(refusal.getError()).isEqualTo(Errors.INVALID_REQUEST))
+.hasMessageContaining("above the limit");
     }
 }

@@ -100,7 +100,7 @@ record GroupLimits(RequestLimits broker, ProcessBudget budget) {
                 new Limit(
                         "expression instructions",
                         1250,
-                        Errors.INVALID_REGULAR_EXPRESSION,
+                        Errors.INVALID_REQUEST,
                         count -> joinConsumerGroup(1, _ -> subscribeToPattern("x".repeat(count - 2)))),
                 new Limit(
                         "expressions of a group",
