@@ -356,8 +356,7 @@ class ConsumerProtocolTest {
     }
 
     @ParameterizedTest
-    @ValueSource(
-            strings = {"(", "a\\1", "((a{1000}){1000}){1000}", "(((a{1,99}){1,99}){1,99}){99,}"})
+    @ValueSource(strings = {"(", "a\\1", "((a{1000}){1000}){1000}", "(((a{1,99}){1,99}){1,99}){99,}"})
     void refusesInvalidOrExplosiveRegularExpression(String regex) {
         Member member = new Member(null);
         assertThat(broker.awaitRefusal(

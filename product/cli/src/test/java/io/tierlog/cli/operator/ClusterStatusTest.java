@@ -7,6 +7,7 @@ import io.tierlog.broker.control.ClockMonitor;
 import io.tierlog.broker.control.ControllerStatus;
 import io.tierlog.cli.client.GroupCommand;
 import io.tierlog.common.Endpoint;
+import io.tierlog.common.OffsetRange;
 import io.tierlog.common.PartitionId;
 import io.tierlog.metadata.BrokerRegistration.Status;
 import io.tierlog.server.operator.BrokerDescription;
@@ -167,6 +168,57 @@ class ClusterStatusTest {
         assertThat(status.problems().getLast().action()).contains("Do not erase", "damaged object");
     }
 
+    @Test
+    void allowsNoEmptyBrokerDirectoryWhileTheMetadataRecordsDamage() {
+        assertThat(findDiskAdvice(List.of(), List.of(new OffsetRange(10, 20)))).contains("Do not erase", "events-0");
+    }
+
+    @Test
+    void namesTheRetainedCopiesOfABrokerWhileAPartitionHasAGap() {
+        assertThat(findDiskAdvice(List.of(), List.of())).contains("is allowed").doesNotContain("retained/");
+        assertThat(findDiskAdvice(List.of(new OffsetRange(10, 20)), List.of()))
+                .contains("retained/", "events-0")
+                .doesNotContain("is allowed");
+    }
+
+    /** Returns the advice for the stopped broker 2, while broker 1 leads a partition with these ranges. */
+    private static String findDiskAdvice(List<OffsetRange> gaps, List<OffsetRange> damagedRanges) {
+        var partition = new PartitionEntry(
+                0,
+                1,
+                1,
+                List.of(1, 2),
+                List.of(1),
+                List.of(),
+                List.of(),
+                List.of(),
+                1,
+                false,
+                0,
+                50,
+                2000,
+                gaps,
+                damagedRanges,
+                null);
+        var cluster = new ClusterDescription(
+                new UUID(2, 2),
+                0,
+                NOW_MS,
+                0,
+                1,
+                true,
+                List.of(),
+                List.of(
+                        new BrokerEntry(1, new Endpoint("127.0.0.1", 9092), null, Status.ACTIVE, null),
+                        new BrokerEntry(2, new Endpoint("127.0.0.1", 9093), null, Status.FENCED, null)),
+                List.of(new TopicEntry("events", TOPIC_ID, false, List.of(partition), null)),
+                List.of());
+        return ClusterStatus.joinDescriptions(cluster, Map.of(1, describeBroker(0, false)), Map.of())
+                .problems()
+                .getLast()
+                .action();
+    }
+
     private static PartitionEntry createPartition(int index, int leaderId, boolean readOnly, Integer... isr) {
         return new PartitionEntry(
                 index,
@@ -182,6 +234,7 @@ class ClusterStatusTest {
                 0,
                 50,
                 2000,
+                List.of(),
                 List.of(),
                 null);
     }

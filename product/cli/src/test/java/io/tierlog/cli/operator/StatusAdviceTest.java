@@ -38,6 +38,7 @@ class StatusAdviceTest {
                 0,
                 0,
                 List.of(),
+                List.of(),
                 null);
 
         List<String> actions = listActions(

@@ -35,7 +35,8 @@ public final class TopicPattern {
                     Errors.INVALID_REGULAR_EXPRESSION, "regex=%s is invalid: %s".formatted(regex, e.getDescription()));
         }
         if (getInstructionCount() > MAX_INSTRUCTION_COUNT) {
-            // The expression is valid, and librdkafka 2.14 does not report INVALID_REGULAR_EXPRESSION to the application.
+            // The expression is valid, and librdkafka 2.14 does not report INVALID_REGULAR_EXPRESSION to the
+            // application.
             throw new RequestException(
                     Errors.INVALID_REQUEST,
                     "The regular expression compiles to instructionCount=%d, above the limit of %d; use fewer counted repetitions"

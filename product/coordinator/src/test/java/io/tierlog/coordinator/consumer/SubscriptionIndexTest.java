@@ -24,6 +24,6 @@ class SubscriptionIndexTest {
                 .isInstanceOfSatisfying(
                         RequestException.class,
                         refusal -> assertThat(refusal.getError()).isEqualTo(Errors.INVALID_REQUEST))
-.hasMessageContaining("above the limit");
+                .hasMessageContaining("above the limit");
     }
 }

@@ -56,6 +56,7 @@ public record ClusterDescription(
      * @param remoteEndOffset the exclusive end of the uploaded records
      * @param remoteSizeBytes the size of the retained remote segments, as produced
      * @param gaps the offsets that recovery has skipped
+     * @param damagedRanges the offsets whose object is missing or corrupt, so that a broker's disk may have their only copy
      */
     public record PartitionEntry(
             int index,
@@ -72,5 +73,6 @@ public record ClusterDescription(
             long remoteEndOffset,
             long remoteSizeBytes,
             List<OffsetRange> gaps,
+            List<OffsetRange> damagedRanges,
             @Nullable OffsetRange unreadableTail) {}
 }

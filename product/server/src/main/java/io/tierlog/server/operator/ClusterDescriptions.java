@@ -97,6 +97,7 @@ public final class ClusterDescriptions {
                 remoteLog.endOffset(),
                 computeRemoteBytes(remoteLog),
                 remoteLog.listLostRanges(),
+                remoteLog.damagedRanges(),
                 state.findUnreadableTail());
     }
 

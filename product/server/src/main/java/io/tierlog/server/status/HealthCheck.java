@@ -123,14 +123,23 @@ final class HealthCheck {
             return " with its disk. Do not erase it: without the controllers, nothing proves that other brokers hold its records.";
         }
         List<String> names =
-                listPartitionNames(partition -> partition.metadata().readOnly() || partition.leaderReplica() == null);
+                listPartitionNames(partition -> partition.metadata().readOnly()
+                        || partition.leaderReplica() == null
+                        || !partition.metadata().damagedRanges().isEmpty());
         if (!names.isEmpty()) {
             return " with its disk. Do not erase it: it may hold the only copy of records of " + formatExamples(names)
                     + ".";
         }
-        return hasDamagedObjects
-                ? " with its disk. Do not erase it: it may hold the only copy of the records of a damaged object."
-                : "; an empty data directory is allowed.";
+        if (hasDamagedObjects) {
+            return " with its disk. Do not erase it: it may hold the only copy of the records of a damaged object.";
+        }
+        List<String> gapNames =
+                listPartitionNames(partition -> !partition.metadata().gaps().isEmpty());
+        return gapNames.isEmpty()
+                ? "; an empty data directory is allowed."
+                : ". Other brokers hold its served records, but its logs and retained/ may have the only copy of those in the gaps of "
+                        + formatExamples(gapNames)
+                        + ". Erase it only if you do not need them from 'tierlog partition export'.";
     }
 
     private void checkController(ControllerStatus controller, boolean hasQuorum) {

@@ -31,7 +31,9 @@ class JavaProducerIssuesTest {
     final TestCluster cluster = new TestCluster().setControllerCount(1).setBrokerCount(1);
 
     @Test
-    @ExpectedFailure(value = "The Java producer can send EndTxn before the last batch of its transaction", timingDependent = true)
+    @ExpectedFailure(
+            value = "The Java producer can send EndTxn before the last batch of its transaction",
+            timingDependent = true)
     void commitsTheLastRecordWithoutAFlush() throws Exception {
         TestClients clients = cluster.start();
         clients.createTopic(new NewTopic(TOPIC, 1, (short) 1));
@@ -39,15 +41,15 @@ class JavaProducerIssuesTest {
         var producer = clients.createProducer(Map.of("transactional.id", "worker", "linger.ms", 0));
         // A graceful close would wait for the delivery timeout of the last record.
         cluster.<AutoCloseable>addResource(() -> producer.close(Duration.ZERO));
-            producer.initTransactions();
-            producer.beginTransaction();
-            producer.send(new ProducerRecord<>(TOPIC, "debit")).get();
+        producer.initTransactions();
+        producer.beginTransaction();
+        producer.send(new ProducerRecord<>(TOPIC, "debit")).get();
 
-            sendAndCommit(producer, "credit").await(1, TimeUnit.MINUTES, "The commit timed out");
+        sendAndCommit(producer, "credit").await(1, TimeUnit.MINUTES, "The commit timed out");
 
-            Conditions.waitUntil("the marker is written", () -> reader.readToEnd().contains("debit"));
-            List<String> values = reader.readToEnd();
-            assertPromise(() -> assertThat(values).containsExactly("debit", "credit"));
+        Conditions.waitUntil("the marker is written", () -> reader.readToEnd().contains("debit"));
+        List<String> values = reader.readToEnd();
+        assertPromise(() -> assertThat(values).containsExactly("debit", "credit"));
     }
 
     /** Sends and commits after the sender thread has found no incomplete batch, and before it selects its next request. */
@@ -61,7 +63,10 @@ class JavaProducerIssuesTest {
             sender.wakeup();
             synchronized (manager) {
                 if ((senderThread.getState() == Thread.State.BLOCKED
-                                && senderThread.getStackTrace()[0].getMethodName().equals("nextRequest"))
+                                && senderThread
+                                        .getStackTrace()[0]
+                                        .getMethodName()
+                                        .equals("nextRequest"))
                         || System.nanoTime() - deadlineNanos >= 0) {
                     producer.send(new ProducerRecord<>(TOPIC, value));
                     return manager.beginCommit();
