@@ -125,6 +125,7 @@ public final class Broker {
                     replication,
                     fetchMemory,
                     comparisonWorker,
+                    metadataClient,
                     new ShardTailAccess(loop, logStore, tiering)));
         }
         List<ValidationLane> validationLanes = ValidationLane.createLanes(environment.threads(), shards.size());

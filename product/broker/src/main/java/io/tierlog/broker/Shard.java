@@ -16,6 +16,8 @@ import io.tierlog.metadata.MetadataImage;
 import io.tierlog.metadata.Partition;
 import io.tierlog.metadata.Topic;
 import io.tierlog.metadata.TopicChange;
+import io.tierlog.metadata.rpc.ControllerClient;
+import io.tierlog.metadata.rpc.ControllerRequest;
 import io.tierlog.replication.ShardReplication;
 import io.tierlog.replication.protocol.TickQueue;
 import io.tierlog.storage.LocalLog;
@@ -49,6 +51,7 @@ final class Shard implements PartitionLookup {
     private final int brokerId;
     private final NodeEnvironment environment;
     private final EventLoop loop;
+    private final ControllerClient controller;
     private final LogStore logStore;
     private final ShardTiering tiering;
     private final ShardTailAccess tail;
@@ -78,7 +81,9 @@ final class Shard implements PartitionLookup {
             ShardReplication replication,
             FetchMemory fetchMemory,
             Worker comparisonWorker,
+            ControllerClient controller,
             ShardTailAccess tail) {
+        this.controller = controller;
         this.index = index;
         this.shardCount = config.shardCount();
         this.brokerId = config.brokerId();
@@ -128,6 +133,11 @@ final class Shard implements PartitionLookup {
 
     ShardReads getReads() {
         return reads;
+    }
+
+    @Override
+    public CompletableFuture<?> confirmImage() {
+        return controller.sendRequest(new ControllerRequest.ReadBarrier());
     }
 
     @Override

@@ -12,6 +12,7 @@ import io.tierlog.common.PartitionId;
 import io.tierlog.common.RequestException;
 import io.tierlog.common.format.RecordBatches;
 import io.tierlog.common.io.EventLoop;
+import io.tierlog.common.io.Futures;
 import io.tierlog.common.transaction.AbortedTransaction;
 import io.tierlog.metadata.BrokerRegistration;
 import io.tierlog.replication.leader.Leadership;
@@ -44,8 +45,8 @@ final class PartitionFetcher implements ServedPartition.Watcher, OffsetReader {
     private int watcherIndex;
     private long reportedHighWatermark = Long.MIN_VALUE;
     private long reportedLogStartOffset;
-    /** Proves, once complete, that this leader was current after the consumer requested an offset outside its log. */
-    private @Nullable CompletableFuture<Void> confirmation;
+    /** Proves, once complete, that this node was current after the consumer requested an offset outside its log. */
+    private @Nullable CompletableFuture<?> confirmation;
 
     /** The result of a cold read at the position, on the heap, if it reached the read limit without a record. */
     private @Nullable ByteBuf emptyBatches;
@@ -180,7 +181,7 @@ final class PartitionFetcher implements ServedPartition.Watcher, OffsetReader {
             current.checkNotIsolated();
         }
         if (offset > current.getRecords().getEndOffset()) {
-            return proveOutOfRange(current, result);
+            return proveOutOfRange(current, result, false);
         }
         int preferredReplicaId =
                 leadership != null && hasRack ? findPreferredReplica(current, options.clientRack()) : -1;
@@ -334,16 +335,13 @@ final class PartitionFetcher implements ServedPartition.Watcher, OffsetReader {
     private boolean evaluateOffsetBelowLog(ServedPartition current, ShardFetchResult result) {
         if (position.fetchOffset() >= current.getRemoteLog().getRetainedStartOffset()) {
             current.checkNotIsolated();
-            Leadership leadership = current.getLeadership();
-            if (leadership != null && leadership.hasMinimumIsr()) {
-                return proveOutOfRange(current, result);
-            }
+            return proveOutOfRange(current, result, true);
         }
         return addImmediateResult(result, current, Errors.OFFSET_OUT_OF_RANGE, null, -1);
     }
 
     /** Reports an offset as out of range only with proof, because the consumer reacts by skipping records. */
-    private boolean proveOutOfRange(ServedPartition current, ShardFetchResult result) {
+    private boolean proveOutOfRange(ServedPartition current, ShardFetchResult result, boolean isHidden) {
         Leadership leadership = current.getLeadership();
         if (confirmation != null && confirmation.isDone()) {
             boolean proven = !confirmation.isCompletedExceptionally()
@@ -353,9 +351,11 @@ final class PartitionFetcher implements ServedPartition.Watcher, OffsetReader {
                 return addImmediateResult(result, current, Errors.OFFSET_OUT_OF_RANGE, null, -1);
             }
         }
-        if (confirmation == null && leadership != null && leadership.hasMinimumIsr()) {
+        if (confirmation == null && (isHidden || (leadership != null && leadership.hasMinimumIsr()))) {
             confirmedEpoch = current.getState().leaderEpoch();
-            confirmation = leadership.confirmLeadership();
+            confirmation = leadership != null && leadership.hasMinimumIsr()
+                    ? leadership.confirmLeadership()
+                    : Futures.completeOn(loop, partitions.confirmImage());
             loop.handleCompletion(confirmation, ignored -> markChanged(), failure -> markChanged());
         }
         if (confirmation != null) {

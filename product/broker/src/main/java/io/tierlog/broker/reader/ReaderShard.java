@@ -24,6 +24,7 @@ import io.tierlog.metadata.Partition;
 import io.tierlog.metadata.Topic;
 import io.tierlog.metadata.TopicChange;
 import io.tierlog.metadata.rpc.ControllerClient;
+import io.tierlog.metadata.rpc.ControllerRequest;
 import io.tierlog.replication.protocol.TickQueue;
 import io.tierlog.tiering.ReaderTiering;
 import java.util.LinkedHashMap;
@@ -84,6 +85,11 @@ public final class ReaderShard implements ReadService, PartitionLookup {
     /** Returns whether this shard may answer clients. It reads the clock, so it is right after a pause of the process too. */
     public boolean hasLease() {
         return environment.clock().getMonotonicNanos() - leaseDeadlineNanos < 0;
+    }
+
+    @Override
+    public CompletableFuture<?> confirmImage() {
+        return controller.sendRequest(new ControllerRequest.ReadBarrier());
     }
 
     @Override

@@ -39,6 +39,11 @@ abstract class FetchFixture implements PartitionLookup {
     }
 
     @Override
+    public CompletableFuture<?> confirmImage() {
+        return CompletableFuture.completedFuture(null);
+    }
+
+    @Override
     public ServedPartition getPartition(PartitionId partitionId) {
         return partitions.get(partitionId.index()).served;
     }

@@ -17,6 +17,12 @@ public final class AclValidation {
 
     /** Throws {@link RequestException} with the field that keeps {@code acl} from being enforced. */
     public static void validateBinding(AclEntry acl) {
+        if (SubjectIndex.isUnknownSubject(acl.principal())) {
+            throw new RequestException(
+                    Errors.INVALID_REQUEST,
+                    "principal=%s is a subject with an unknown attribute name or syntax; write it as 'openssl x509 -subject -nameopt RFC2253,oid' prints it"
+                            .formatted(acl.principal()));
+        }
         checkCondition(
                 !listOperations(acl.resourceType()).isEmpty()
                         && acl.patternType().isSpecific()

@@ -5,8 +5,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import javax.naming.InvalidNameException;
+import javax.naming.ldap.LdapName;
 import javax.security.auth.x500.X500Principal;
+import org.jspecify.annotations.Nullable;
 
 /** Finds the principals of ACL bindings that spell the same certificate subject, with one scan for each version of the ACLs. Thread-safe. */
 final class SubjectIndex {
@@ -20,6 +24,13 @@ final class SubjectIndex {
             Map.entry("DESCRIPTION", "2.5.4.13"),
             Map.entry("BUSINESSCATEGORY", "2.5.4.15"),
             Map.entry("POSTALCODE", "2.5.4.17"),
+            Map.entry("POSTOFFICEBOX", "2.5.4.18"),
+            Map.entry("TELEPHONENUMBER", "2.5.4.20"),
+            Map.entry("X500UNIQUEIDENTIFIER", "2.5.4.45"),
+            Map.entry("ROLE", "2.5.4.72"),
+            Map.entry("JURISDICTIONL", "1.3.6.1.4.1.311.60.2.1.1"),
+            Map.entry("JURISDICTIONST", "1.3.6.1.4.1.311.60.2.1.2"),
+            Map.entry("JURISDICTIONC", "1.3.6.1.4.1.311.60.2.1.3"),
             Map.entry("NAME", "2.5.4.41"),
             Map.entry("GN", "2.5.4.42"),
             Map.entry("INITIALS", "2.5.4.43"),
@@ -27,6 +38,8 @@ final class SubjectIndex {
             Map.entry("DNQUALIFIER", "2.5.4.46"),
             Map.entry("PSEUDONYM", "2.5.4.65"),
             Map.entry("ORGANIZATIONIDENTIFIER", "2.5.4.97"));
+
+    private static final Pattern ATTRIBUTE_LIST = Pattern.compile("=[^=]*[,+][^=,+]*=");
 
     private Set<AclEntry> indexedAcls = Set.of();
     private Map<String, String> subjectsByPrincipal = Map.of();
@@ -60,13 +73,24 @@ final class SubjectIndex {
         return principalsBySubject;
     }
 
-    /** The form of RFC 1779 has every value as text, whichever string type the certificate uses. */
+    /** Returns whether {@code principal} lists several attributes, but no certificate's subject can match it. */
+    static boolean isUnknownSubject(String principal) {
+        return ATTRIBUTE_LIST.matcher(principal).find() && parseSubject(principal) == null;
+    }
+
     private static String normalizeSubject(String principal) {
+        return Objects.requireNonNullElse(parseSubject(principal), principal);
+    }
+
+    /** The form of RFC 1779 has every value as text, whichever string type the certificate uses. LdapName sorts the values of an RDN. */
+    private static @Nullable String parseSubject(String principal) {
         try {
-            return new X500Principal(principal.replaceFirst("^" + AccessPolicy.PRINCIPAL_PREFIX, ""), OIDS_BY_KEYWORD)
+            String subject = new X500Principal(
+                            principal.replaceFirst("^" + AccessPolicy.PRINCIPAL_PREFIX, ""), OIDS_BY_KEYWORD)
                     .getName(X500Principal.RFC1779);
-        } catch (IllegalArgumentException _) {
-            return principal;
+            return new LdapName(new LdapName(subject).getRdns()).toString();
+        } catch (IllegalArgumentException | InvalidNameException _) {
+            return null;
         }
     }
 }

@@ -15,6 +15,7 @@ import io.tierlog.metadata.TopicPolicy;
 import io.tierlog.metadata.TopicRename;
 import io.tierlog.metadata.rpc.ControllerRequest.AdvanceLogStart;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -72,9 +73,21 @@ final class DeletionDecisions {
     /** Makes a deleted topic visible. Another {@code name} starts a leader epoch, which separates the producers' sequences. */
     void restoreVisibility(Topic topic, String name) {
         entry.addRecord(new MetadataRecord.TopicVisibilityChanged(topic.topicId(), name, Topic.NOT_DELETED));
-        if (name.equals(topic.getOriginalName())) {
-            return;
+        if (!name.equals(topic.getOriginalName())) {
+            startNewSequences(topic);
         }
+        recordNameReuse(name);
+    }
+
+    /** Clients count sequences by name, so the last deleted topic that had {@code name} is a new topic for them if it returns. */
+    void recordNameReuse(String name) {
+        entry.getImage().topics().values().stream()
+                .filter(topic -> topic.isDeleted() && topic.getOriginalName().equals(name))
+                .max(Comparator.comparingLong(Topic::purgeTimeMs))
+                .ifPresent(this::startNewSequences);
+    }
+
+    private void startNewSequences(Topic topic) {
         List<Integer> firstLeaderEpochs = new ArrayList<>();
         for (Partition partition : topic.partitions()) {
             if (partition.state().hasWritableLeader()) {

@@ -78,6 +78,7 @@ final class TopicDecisions {
                 assignments);
         UUID topicId = createTopicId();
         settingsBudget.applyChange(null, config, request.validateOnly(), () -> {
+            deletions.recordNameReuse(request.name());
             entry.addRecord(new MetadataRecord.TopicChanged(topicId, request.name(), config));
             entry.addRecord(new MetadataRecord.PartitionsAdded(topicId, states, RemoteLog.MIN_RESERVED_OFFSET_COUNT));
             updateLoad(states);

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
+import java.util.UUID;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
 
@@ -19,6 +20,7 @@ import org.junit.jupiter.api.Test;
 class PendingDeletionTest {
     private final TestCluster cluster = new TestCluster(3);
     private final PartitionId partition = cluster.createPartition(1, 2, 3);
+    private final Random random = new Random(2);
     private Duration deletionDelay = Duration.ofDays(1);
 
     @Test
@@ -103,6 +105,20 @@ class PendingDeletionTest {
         TestCluster.assertRefused(Errors.POLICY_VIOLATION, this::expireFirstSegment);
     }
 
+    @Test
+    void startsNewSequencesIfAnotherTopicHasHadTheNameSinceTheDeletion() {
+        sendRequest(new ControllerRequest.DeleteTopic(partition.topicId()));
+        sendRequest(new ControllerRequest.CreateTopic("events", 1, 3, List.of(), new TreeMap<>(), false));
+        UUID secondId = cluster.image.getTopic("events").topicId();
+        sendRequest(new ControllerRequest.DeleteTopic(secondId));
+
+        sendRequest(new ControllerRequest.UndeleteTopic(partition.topicId(), "events"));
+
+        assertThat(cluster.image.getTopic("events").rename().firstLeaderEpochs())
+                .containsExactly(cluster.getState(partition).leaderEpoch());
+        assertThat(cluster.image.getTopic(secondId).rename()).isNotNull();
+    }
+
     private void undeleteTopicAfterItsRetention() {
         cluster.changeSetting(partition, "retention.ms", "5000");
         cluster.uploadSegment(partition, 10);
@@ -136,7 +152,7 @@ class PendingDeletionTest {
 
     private void sendRequest(ControllerRequest<?> request) {
         DecisionInputs inputs = new DecisionInputs(
-                new Random(1),
+                random,
                 _ -> true,
                 (_, _) -> false,
                 _ -> StoreAccess.UNKNOWN,

@@ -49,6 +49,9 @@ abstract class SimulatedScenarioFixture {
     /** The replicas in the roles that they have after {@link #startCluster}. */
     SimulatedBroker leader;
 
+    /** Lets followers answer {@link #startFetch} unless it is empty. */
+    String clientRack = "";
+
     SimulatedBroker firstFollower;
     SimulatedBroker secondFollower;
 
@@ -178,7 +181,8 @@ abstract class SimulatedScenarioFixture {
                             ReadSession session = service.openReadSession(clientKey);
                             session.updatePartition(partitionId, offset, -1, -1, maxBytes);
                             session.fetchRecords(
-                                    new ReadSession.FetchOptions(1, 1 << 20, (int) maxWait.toMillis(), false, ""),
+                                    new ReadSession.FetchOptions(
+                                            1, 1 << 20, (int) maxWait.toMillis(), !clientRack.isEmpty(), clientRack),
                                     result -> {
                                         session.close();
                                         reads.complete(result);

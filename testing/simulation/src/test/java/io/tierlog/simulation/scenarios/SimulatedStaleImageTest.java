@@ -100,6 +100,26 @@ class SimulatedStaleImageTest extends SimulatedScenarioFixture {
         verifyHistory();
     }
 
+    @RepeatedTest(3)
+    void fencedFollowerReportsNoUndeletedOffsetAsOutOfRange() {
+        cluster.getControllers().setDeletionDelay(Duration.ofHours(1));
+        startCluster();
+        clientRack = "depot";
+        history.allowDeletionBelow(2);
+        cluster.awaitLeaderCall(partitionId, service -> service.deleteRecords(partitionId, -1, 2, 5000, null));
+        assertThat(fetchFirstOffset(secondFollower)).isEqualTo(Errors.OFFSET_OUT_OF_RANGE);
+        cluster.getControllers().getNodes().forEach(node -> network.partition(secondFollower.getNode(), node));
+
+        simulation.await(sendRequest(new ControllerRequest.UndeleteTopic(partitionId.topicId(), "events")
+                .withRequester(new Requester("User:operator", "127.0.0.1"))));
+
+        for (int attempt = 0; attempt < 20; attempt++) {
+            assertThat(fetchFirstOffset(secondFollower)).isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER);
+            simulation.runFor(Duration.ofMillis(200));
+        }
+        verifyHistory();
+    }
+
     private Errors fetchFirstOffset(SimulatedBroker broker) {
         return simulation
                 .await(startFetch(broker.getBrokerId(), "client", 0, Duration.ofSeconds(1), 1))
