@@ -81,5 +81,10 @@
       <groupId>io.netty</groupId>
       <artifactId>netty-codec-http</artifactId>
     </dependency>
+    <dependency>
+      <groupId>io.tierlog</groupId>
+      <artifactId>tierlog-simulated-io</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

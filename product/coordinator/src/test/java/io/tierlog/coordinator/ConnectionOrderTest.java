@@ -1,7 +1,10 @@
 package io.tierlog.coordinator;
 
+import static io.tierlog.simulatedio.ExpectedFailures.assertPromise;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tierlog.coordinator.state.CommitSender;
+import io.tierlog.simulatedio.ExpectedFailure;
 import java.time.Duration;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
@@ -58,5 +61,42 @@ class ConnectionOrderTest {
         broker.fixedConnectionNanos = oldConnectionNanos;
 
         assertThat(broker.awaitRefusal(producer.sendOffset("billing", 1, 500))).isEqualTo(Errors.NETWORK_EXCEPTION);
+    }
+
+    /** KafkaJS keeps its connection after a timeout, and aborts through the transaction coordinator's. */
+    @Test
+    @ExpectedFailure("Before KIP-890, a delayed TxnOffsetCommit on a current connection joins the next transaction")
+    void commitsNoOffsetOfAnAbortedTransaction() {
+        broker.await(broker.commitOffset("billing", 10));
+        broker.fixedConnectionNanos = broker.openConnection();
+        FakeProducer producer = new FakeProducer(broker, "writer");
+        producer.usesKip890 = false;
+        producer.addOffsetsPartition().endTransaction(false);
+        broker.runFor(1000);
+        producer.addOffsetsPartition();
+
+        producer.sendOffset("billing", 0, 500);
+        broker.runFor(1000);
+        broker.await(producer.sendOffset("billing", 1, 20));
+        producer.endTransaction(true);
+        broker.runFor(1000);
+
+        long offset = broker.await(broker.fetchOffset("billing"));
+        assertPromise(() -> assertThat(offset).isEqualTo(10));
+    }
+
+    @Test
+    @ExpectedFailure("A new coordinator accepts a delayed deletion that its sender has already repeated")
+    void keepsACommitThatFollowsTheRetryOfADeletionAcrossALoad() {
+        broker.await(broker.commitOffset("billing", 5));
+        broker.await(broker.coordinator.deleteGroup("billing", broker.createSender()));
+        broker.await(broker.commitOffset("billing", 20));
+        broker.failOver();
+
+        broker.coordinator.deleteGroup("billing", new CommitSender("client", null, oldConnectionNanos));
+        broker.runFor(1000);
+
+        long offset = broker.await(broker.fetchOffset("billing"));
+        assertPromise(() -> assertThat(offset).isEqualTo(20));
     }
 }

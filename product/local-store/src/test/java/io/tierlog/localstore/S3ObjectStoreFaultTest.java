@@ -1,6 +1,7 @@
 package io.tierlog.localstore;
 
 import static io.tierlog.localstore.proxy.FaultRule.injectFault;
+import static io.tierlog.simulatedio.ExpectedFailures.assertPromise;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -19,6 +20,7 @@ import io.tierlog.objectstore.ObjectStoreException.Reason;
 import io.tierlog.objectstore.s3.S3Clients;
 import io.tierlog.objectstore.s3.S3Config;
 import io.tierlog.objectstore.s3.S3ObjectStore;
+import io.tierlog.simulatedio.ExpectedFailure;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.ByteBuffer;
@@ -123,6 +125,25 @@ class S3ObjectStoreFaultTest {
             assertFailure(shortTimeoutStore.putObject(KEY, ByteBuffer.allocate(10)), Reason.TIMED_OUT);
             proxy.setRules(FaultRule.limitDownloads(20_000));
             assertFailure(shortTimeoutStore.getRange(KEY, 0, ByteBuffer.allocate(100_000)), Reason.TIMED_OUT);
+        }
+    }
+
+    @Test
+    @ExpectedFailure("A download keeps its timeout, so every attempt on a slow store fails")
+    void completesARepeatedDownloadFromASlowStore() {
+        putContent().join();
+        try (var shortTimeoutStore = new S3ObjectStore(
+                createConfig(proxy.getEndpoint(), BUCKET).withBaseTimeout(Duration.ofMillis(300)), metrics)) {
+            proxy.setRules(FaultRule.limitDownloads(40_000));
+
+            boolean isDownloaded = IntStream.range(0, 4)
+                    .anyMatch(_ -> shortTimeoutStore
+                            .getRange(KEY, 0, ByteBuffer.allocate(100_000))
+                            .handle((_, error) -> error == null)
+                            .join());
+
+            assertPromise(() ->
+                    assertThat(isDownloaded).as("one of four attempts succeeds").isTrue());
         }
     }
 

@@ -9,11 +9,13 @@ import io.tierlog.metadata.rpc.ControllerRequest;
 import io.tierlog.objectformat.ObjectKeys;
 import io.tierlog.simulatedio.ExpectedFailure;
 import io.tierlog.simulatedio.SimulatedBucket;
+import io.tierlog.simulatedio.SimulatedDisk;
 import io.tierlog.simulatedio.SimulatedNode;
 import io.tierlog.simulatedio.StoreCall;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 
@@ -53,24 +55,7 @@ class RestoreIssuesTest extends KnownIssueFixture {
 
     @Test
     void servesNoOtherRecordAtAnOffsetThatWasRead() {
-        PartitionId orders = createTopic("orders", FIRST_BROKERS, LOCAL_ACK);
-        List<Integer> followerIds = List.of(2, 3);
-        produceValue(orders, "first");
-        cluster.flushPartition(orders, false);
-        runForSeconds(5);
-        store.setOutage(true);
-        cluster.getControllers().getNodes().forEach(SimulatedNode::crash);
-        killBrokers(followerIds);
-        simulation.await(sendBatch(cluster.connectToBroker(1), orders, createBatch("uncommitted"), false));
-        killBrokers(List.of(1));
-        cluster.getControllers().startControllers();
-        startBrokers(followerIds);
-        runForSeconds(20);
-        produceValue(orders, "committed");
-        assertThat(consumeValues(orders)).containsEntry(1L, "committed");
-        eraseBrokers(followerIds);
-        restoreControllers();
-        recoverPartitions();
+        PartitionId orders = recoverWithAReplacedRecord(false);
 
         Map<Long, String> values = consumeValues(orders);
         assertThat(values).containsValue("first");
@@ -79,34 +64,11 @@ class RestoreIssuesTest extends KnownIssueFixture {
 
     @Test
     void servesAnObjectThatIsPutBackAfterARestore() {
-        PartitionId orders =
-                createTopic("orders", FIRST_BROKERS, Map.of("segment.ms", "1000", "local.retention.ms", "1"));
-        refuseStoreCalls(call ->
-                call.operation() == StoreCall.Operation.PUT && call.key().startsWith("metadata/"));
-        List<String> expectedValues = List.of("first", "second", "third");
-        for (String value : expectedValues) {
-            long offset = produceValue(orders, value);
-            simulation.runUntil(() -> FIRST_BROKERS.stream()
-                    .allMatch(brokerId ->
-                            cluster.getBroker(brokerId).findLog(orders).getStartOffset() > offset));
-        }
-        runForSeconds(15);
-        SimulatedBucket bucket = store.getBucket();
-        String key = bucket.getKeys().stream()
-                .filter(name -> name.endsWith(".segment")
-                        && ObjectKeys.parseKey(name).upload().startOffset() == 1)
-                .findFirst()
-                .orElseThrow();
-        byte[] content = bucket.findObject(key);
-        bucket.removeObject(key);
-        restoreControllers();
-        recoverPartitions();
-        bucket.putObject(key, content);
-        runForSeconds(60);
+        PartitionId orders = putObjectBackAfterARestore(0);
 
         Map<Long, String> values = consumeValues(orders);
         assertThat(values).containsValue("first");
-        assertThat(values.values()).containsExactlyElementsOf(expectedValues);
+        assertThat(values.values()).containsExactly("first", "second", "third");
     }
 
     @Test
@@ -142,6 +104,153 @@ class RestoreIssuesTest extends KnownIssueFixture {
         long nextOffset = produceValue(added, "second");
 
         assertPromise(() -> assertThat(nextOffset).isGreaterThan(offset));
+    }
+
+    @Test
+    @ExpectedFailure("After a restore, old copies of disks count as proof that no later leader has replaced a record")
+    void servesNoOtherRecordAtAnOffsetThatWasReadAfterOldDisksReturn() {
+        PartitionId orders = recoverWithAReplacedRecord(true);
+
+        Map<Long, String> values = consumeValues(orders);
+        assertThat(values).containsValue("first");
+        assertPromise(() -> assertThat(values).doesNotContainEntry(1L, "uncommitted"));
+    }
+
+    @Test
+    @ExpectedFailure("A placeholder in a manifest page ignores the return of its object")
+    void servesAnObjectThatIsPutBackAfterItsPlaceholderIsInAPage() {
+        PartitionId orders = putObjectBackAfterARestore(50);
+
+        Map<Long, String> values = consumeValues(orders);
+        assertThat(values).containsValue("first");
+        assertPromise(() -> assertThat(values).containsValue("second"));
+    }
+
+    @Test
+    @ExpectedFailure(
+            "After a restore, a deleted topic keeps its name if all its replicas missed the deletion and start first")
+    void givesARecreatedTopicItsNameIfNoReplicaKnowsOfTheDeletion() {
+        PartitionId deleted = createTopic("orders", FIRST_BROKERS, LOCAL_ACK);
+        produceValue(deleted, "deleted");
+        runForSeconds(5);
+        store.setOutage(true);
+        killBrokers(FIRST_BROKERS);
+        runForSeconds(5);
+        sendToController(new ControllerRequest.DeleteTopic(deleted.topicId()));
+        PartitionId current = createTopic("orders", LAST_BROKERS, LOCAL_ACK);
+        produceValue(current, "current");
+        restoreControllers();
+        startBrokers(FIRST_BROKERS);
+        runForSeconds(5);
+        startBrokers(LAST_BROKERS);
+        runForSeconds(15);
+
+        assertPromise(() ->
+                assertThat(cluster.getImage().getTopic("orders").topicId()).isEqualTo(current.topicId()));
+    }
+
+    @Test
+    @ExpectedFailure("A broker that missed a purge keeps the log if the snapshot of a restore no longer has the topic")
+    void erasesATopicThatWasPurgedBeforeTheSnapshot() {
+        PartitionId orders = createTopic("orders", FIRST_BROKERS, LOCAL_ACK);
+        produceValue(orders, "first");
+        runForSeconds(15);
+        killBrokers(List.of(3));
+        BooleanSupplier hasLog = () -> getNode(3).getDisk().listFiles().stream()
+                .anyMatch(file -> file.toString().contains("logs/" + orders.topicId()));
+        assertThat(hasLog.getAsBoolean()).isTrue();
+        sendToController(new ControllerRequest.DeleteTopic(orders.topicId()));
+        sendToController(new ControllerRequest.PurgeTopic(orders.topicId()));
+        runForSeconds(60);
+        sendToController(new ControllerRequest.ConfirmSnapshot());
+        restoreControllers();
+        recoverPartitions();
+        sendToController(new ControllerRequest.EnableDeletion());
+        runForSeconds(60);
+
+        assertPromise(() ->
+                assertThat(hasLog.getAsBoolean()).as("broker 3 has the log").isFalse());
+    }
+
+    @Test
+    @ExpectedFailure("After enable-deletion, a coordinator drops the offsets of a topic whose brokers have not started")
+    void keepsTheOffsetsOfATopicWhoseBrokersStartAfterDeletionIsEnabled() {
+        createOffsetsTopic();
+        store.setOutage(true);
+        produceValue(createTopic("orders", LAST_BROKERS, LOCAL_ACK), "first");
+        assertThat(commitOffset("billing", 1)).isTrue();
+        restoreControllers();
+        startBrokers(FIRST_BROKERS);
+        runForSeconds(15);
+        sendToController(new ControllerRequest.EnableDeletion());
+        runForSeconds(70);
+        assertThat(cluster.getImage().getTopic("orders")).isNull();
+        startBrokers(LAST_BROKERS);
+        runForSeconds(15);
+
+        long offset = fetchCommittedOffset("billing");
+        assertPromise(() -> assertThat(offset).isEqualTo(1));
+    }
+
+    /** Broker 1 has a record at offset 1 that the other two replicas replace before they lose their disks. */
+    private PartitionId recoverWithAReplacedRecord(boolean returnsOldDisks) {
+        PartitionId orders = createTopic("orders", FIRST_BROKERS, LOCAL_ACK);
+        List<Integer> followerIds = List.of(2, 3);
+        produceValue(orders, "first");
+        cluster.flushPartition(orders, false);
+        runForSeconds(5);
+        List<SimulatedDisk.Snapshot> oldDisks = followerIds.stream()
+                .map(brokerId -> getNode(brokerId).getDisk().takeSnapshot())
+                .toList();
+        store.setOutage(true);
+        cluster.getControllers().getNodes().forEach(SimulatedNode::crash);
+        killBrokers(followerIds);
+        simulation.await(sendBatch(cluster.connectToBroker(1), orders, createBatch("uncommitted"), false));
+        killBrokers(List.of(1));
+        cluster.getControllers().startControllers();
+        startBrokers(followerIds);
+        runForSeconds(20);
+        produceValue(orders, "committed");
+        assertThat(consumeValues(orders)).containsEntry(1L, "committed");
+        eraseBrokers(followerIds);
+        if (returnsOldDisks) {
+            followerIds.forEach(brokerId -> getNode(brokerId).getDisk().restoreSnapshot(oldDisks.get(brokerId - 2)));
+        }
+        restoreControllers();
+        recoverPartitions();
+        return orders;
+    }
+
+    /** The object with the value "second" is missing until {@code laterSegmentCount} segments after the restore. */
+    private PartitionId putObjectBackAfterARestore(int laterSegmentCount) {
+        PartitionId orders =
+                createTopic("orders", FIRST_BROKERS, Map.of("segment.ms", "1000", "local.retention.ms", "1"));
+        refuseStoreCalls(call ->
+                call.operation() == StoreCall.Operation.PUT && call.key().startsWith("metadata/"));
+        for (String value : List.of("first", "second", "third")) {
+            long offset = produceValue(orders, value);
+            simulation.runUntil(() -> FIRST_BROKERS.stream()
+                    .allMatch(brokerId ->
+                            cluster.getBroker(brokerId).findLog(orders).getStartOffset() > offset));
+        }
+        runForSeconds(15);
+        SimulatedBucket bucket = store.getBucket();
+        String key = bucket.getKeys().stream()
+                .filter(name -> name.endsWith(".segment")
+                        && ObjectKeys.parseKey(name).upload().startOffset() == 1)
+                .findFirst()
+                .orElseThrow();
+        byte[] content = bucket.findObject(key);
+        bucket.removeObject(key);
+        restoreControllers();
+        recoverPartitions();
+        for (int index = 0; index < laterSegmentCount; index++) {
+            produceValue(orders, "later");
+            cluster.flushPartition(orders, false);
+        }
+        bucket.putObject(key, content);
+        runForSeconds(60);
+        return orders;
     }
 
     /** Restores with every broker disk, after the deletion of a group in a range of the offsets topic that is never uploaded. */
