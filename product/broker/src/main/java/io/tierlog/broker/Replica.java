@@ -71,7 +71,7 @@ final class Replica implements PartitionReplication.Listener {
                 log.getPartitionId(),
                 topic,
                 partition.state(),
-                createReadablePartition(partition),
+                createReadablePartition(topic, partition),
                 replication::isFollowing);
     }
 
@@ -110,9 +110,10 @@ final class Replica implements PartitionReplication.Listener {
     void updateMetadata(Topic topic, Partition partition) {
         boolean visibleToReaders = partition.state() != served.getState()
                 || topic.isDeleted()
+                || served.getTopic().config().remoteAckEnabled()
                 || partition.remoteLog().logStartOffset()
                         != served.getRemoteLog().logStartOffset();
-        served.setMetadata(topic, partition.state(), createReadablePartition(partition));
+        served.setMetadata(topic, partition.state(), createReadablePartition(topic, partition));
         tiering.updateMetadata(topic, partition.remoteLog());
         replication.updateMetadata(topic, partition);
         if (writer != null) {
@@ -189,7 +190,11 @@ final class Replica implements PartitionReplication.Listener {
                                 leader.getLeaderEpoch(),
                                 served.getRemoteLog(),
                                 commitAge,
-                                tiering::closeSegmentBelow));
+                                tiering::closeSegmentBelow,
+                                () -> {
+                                    leader.offerWatermarks();
+                                    served.notifyWatchers();
+                                }));
         served.setLeadership(leader);
         tiering.startLeading(leader.getLeaderEpoch());
     }
@@ -251,9 +256,10 @@ final class Replica implements PartitionReplication.Listener {
         return tail.replayTail(image, log, endOffset, diskFullListener);
     }
 
-    private ReadablePartition createReadablePartition(Partition partition) {
+    private ReadablePartition createReadablePartition(Topic topic, Partition partition) {
         return partition.state().readOnly() && partition.state().leaderId() == brokerId
                 ? new RemoteOnlyPartition(tiering, partition.remoteLog())
-                : new TieredPartition(log, tiering, partition.remoteLog());
+                : new TieredPartition(
+                        log, tiering, partition.remoteLog(), topic.config().remoteAckEnabled());
     }
 }

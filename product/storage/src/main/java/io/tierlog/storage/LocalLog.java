@@ -60,6 +60,15 @@ public interface LocalLog {
     /** Raises the high watermark to {@code offset}, at most the end offset. A lower value has no effect. */
     void advanceHighWatermark(long offset);
 
+    /**
+     * Returns an offset up to which the bucket or the metadata log shows the records to be committed, so that a rollback of every disk
+     * below it is noticed. It may exceed the end offset. It is not stored, and is kept up only for {@code remote.ack.enable}.
+     */
+    long getWitnessedEndOffset();
+
+    /** Raises {@link #getWitnessedEndOffset}. A lower value has no effect. */
+    void advanceWitnessedEndOffset(long offset);
+
     /** Appends the epoch marker of an epoch above the last one, and closes the open segment. */
     void appendEpochMarker(int epoch);
 

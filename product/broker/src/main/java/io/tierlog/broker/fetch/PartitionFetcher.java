@@ -175,7 +175,7 @@ final class PartitionFetcher implements ServedPartition.Watcher, OffsetReader {
             }
         }
         long offset = current.getRemoteLog().skipGaps(position.fetchOffset());
-        long limitOffset = current.getRecords().getReadLimitOffset(options.readCommitted());
+        long limitOffset = current.getRecords().getFetchLimitOffset(options.readCommitted());
         if (offset >= limitOffset) {
             // The committed records stay readable, but only another leader can have later ones.
             current.checkNotIsolated();
@@ -246,7 +246,7 @@ final class PartitionFetcher implements ServedPartition.Watcher, OffsetReader {
     private void readTailRecords(ServedPartition current, long offset, TailRange range, ShardFetchResult result) {
         boolean readCommitted = result.getOptions().readCommitted();
         long endOffset = range.getEndOffset();
-        if (endOffset < current.getRecords().getReadLimitOffset(readCommitted)) {
+        if (endOffset < current.getRecords().getFetchLimitOffset(readCommitted)) {
             result.markBacklogged();
         }
         ByteBuf records = collectRecords(
@@ -266,7 +266,7 @@ final class PartitionFetcher implements ServedPartition.Watcher, OffsetReader {
         if (emptyBatches != null
                 && current.getRemoteLog().skipGaps(RecordBatches.findEndOffset(emptyBatches))
                         >= current.getRecords()
-                                .getReadLimitOffset(result.getOptions().readCommitted())) {
+                                .getFetchLimitOffset(result.getOptions().readCommitted())) {
             addEmptyBatches(result, current, emptyBatches);
             return;
         }

@@ -148,7 +148,7 @@ final class PendingColdReads {
         private void startNextRead(ByteBuf takenBatches, int nextMaxBytes) {
             long nextOffset = partition.getRemoteLog().skipGaps(RecordBatches.findEndOffset(takenBatches));
             // A fetch with tail partitions does not wait for a read, so every second one would return nothing here.
-            if (nextOffset < partition.getRecords().getReadLimitOffset(key.readCommitted())
+            if (nextOffset < partition.getRecords().getFetchLimitOffset(key.readCommitted())
                     && partition.getRecords().findTailRange(nextOffset, 1, key.readCommitted()) == null) {
                 getRead(
                         new ReadClient(key.clientKey(), shareKey.clientKey()),

@@ -32,6 +32,11 @@ public interface ReadablePartition {
                 : getHighWatermark();
     }
 
+    /** Like {@link #getReadLimitOffset}, but without the records that a fetch must still wait for. */
+    default long getFetchLimitOffset(boolean readCommitted) {
+        return getReadLimitOffset(readCommitted);
+    }
+
     /** Returns the aborted transactions that overlap a stable result of {@link #findTailRange}. */
     List<AbortedTransaction> listAbortedTransactions(OffsetRange tailRange);
 

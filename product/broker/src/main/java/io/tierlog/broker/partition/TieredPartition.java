@@ -15,8 +15,12 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
-/** The records of a writable leader or a follower: the remote chain, and the local log that continues it. */
-public record TieredPartition(LocalLog log, PartitionTiering tiering, RemoteLog remoteLog)
+/**
+ * The records of a writable leader or a follower: the remote chain, and the local log that continues it.
+ *
+ * @param requiresWitness whether fetches end at {@link LocalLog#getWitnessedEndOffset}, so that no offset that was read is used again
+ */
+public record TieredPartition(LocalLog log, PartitionTiering tiering, RemoteLog remoteLog, boolean requiresWitness)
         implements ReadablePartition {
     @Override
     public RemoteLog getRemoteLog() {
@@ -36,6 +40,11 @@ public record TieredPartition(LocalLog log, PartitionTiering tiering, RemoteLog 
     @Override
     public long getLastStableOffset() {
         return log.getTransactions().getLastStableOffset();
+    }
+
+    @Override
+    public long getFetchLimitOffset(boolean readCommitted) {
+        return limitToWitnessed(getReadLimitOffset(readCommitted));
     }
 
     @Override
@@ -75,15 +84,15 @@ public record TieredPartition(LocalLog log, PartitionTiering tiering, RemoteLog 
     public @Nullable TailRange findTailRange(long offset, int maxBytes, boolean readCommitted) {
         return offset < Math.max(log.getStartOffset(), remoteLog.getCompaction().compactedEndOffset())
                 ? null
-                : log.findTailRange(offset, getReadLimitOffset(readCommitted), maxBytes);
+                : log.findTailRange(offset, getFetchLimitOffset(readCommitted), maxBytes);
     }
 
     @Override
     public CompletableFuture<ColdReadResult> readBatches(
             long offset, int maxBytes, boolean readCommitted, String clientKey) {
         return readCommitted
-                ? tiering.readStableBatches(offset, getLastStableOffset(), maxBytes, false, clientKey)
-                : tiering.readBatches(offset, getHighWatermark(), maxBytes, false, clientKey);
+                ? tiering.readStableBatches(offset, limitToWitnessed(getLastStableOffset()), maxBytes, false, clientKey)
+                : tiering.readBatches(offset, limitToWitnessed(getHighWatermark()), maxBytes, false, clientKey);
     }
 
     @Override
@@ -94,5 +103,11 @@ public record TieredPartition(LocalLog log, PartitionTiering tiering, RemoteLog 
     @Override
     public CompletableFuture<Optional<TimestampMatch>> findMaxTimestamp() {
         return tiering.findMaxTimestamp(getHighWatermark(), false);
+    }
+
+    private long limitToWitnessed(long offset) {
+        return requiresWitness
+                ? Math.min(offset, Math.max(log.getWitnessedEndOffset(), remoteLog.endOffset()))
+                : offset;
     }
 }

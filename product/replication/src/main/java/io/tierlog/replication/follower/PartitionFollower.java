@@ -136,6 +136,11 @@ public final class PartitionFollower {
         replica.onCommitted();
     }
 
+    void advanceWitnessedEndOffset(long offset) {
+        log.advanceWitnessedEndOffset(offset);
+        replica.onCommitted();
+    }
+
     void truncateLog(LogPosition leaderEpochEnd) {
         LogPosition position = EpochHistory.findTruncationPosition(
                 log.getEpochs(), log.getStartOffset(), log.getEndOffset(), leaderEpochEnd);

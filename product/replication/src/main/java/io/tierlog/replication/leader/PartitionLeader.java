@@ -371,6 +371,11 @@ public final class PartitionLeader implements Leadership {
         completeConfirmations();
     }
 
+    /** Passes {@link LocalLog#getWitnessedEndOffset} to the followers, with the high watermark. */
+    public void offerWatermarks() {
+        forEachLink(FollowerLink::offerHighWatermark);
+    }
+
     void completeConfirmations() {
         if (confirmations.isEmpty()) {
             return;

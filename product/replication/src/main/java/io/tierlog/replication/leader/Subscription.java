@@ -42,6 +42,7 @@ final class Subscription implements FollowerLink {
     private int sentEpoch;
     private long sentOffset;
     private long sentHighWatermark = -1;
+    private long sentWitnessedOffset;
     /** Whether the subscription is in one of the stream's queues for entries, or is reading the disk. */
     private boolean entriesQueued;
 
@@ -216,6 +217,13 @@ final class Subscription implements FollowerLink {
                     .writeByte(PullProtocol.HIGH_WATERMARK)
                     .writeInt(handle)
                     .writeLong(highWatermark);
+        }
+        if (!ended && log.getWitnessedEndOffset() > sentWitnessedOffset) {
+            sentWitnessedOffset = log.getWitnessedEndOffset();
+            stream.getFrame()
+                    .writeByte(PullProtocol.WITNESSED_OFFSET)
+                    .writeInt(handle)
+                    .writeLong(sentWitnessedOffset);
         }
     }
 

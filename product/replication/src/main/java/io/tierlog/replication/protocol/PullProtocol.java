@@ -51,6 +51,9 @@ public final class PullProtocol {
     /** Leader: a producer's rate depends on the commit of the preceding batches, so their sync does not wait for the interval. */
     public static final byte SYNC = 20;
 
+    /** Leader: handle, the offset up to which the bucket or the metadata log shows the commits. Sent only for {@code remote.ack.enable}. */
+    public static final byte WITNESSED_OFFSET = 21;
+
     /** The bytes that a leader may send ahead of the follower's appends. */
     public static final int WINDOW_BYTES = 16 << 20;
 
@@ -98,7 +101,7 @@ public final class PullProtocol {
                     case EPOCH_MARKER, PROBE -> 8;
                     case BATCHES -> 9;
                     case BLOCK -> 13;
-                    case HIGH_WATERMARK -> 12;
+                    case HIGH_WATERMARK, WITNESSED_OFFSET -> 12;
                     default -> throw createUnexpectedTypeException(type);
                 });
         return type;

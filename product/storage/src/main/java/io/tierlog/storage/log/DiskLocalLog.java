@@ -71,6 +71,8 @@ final class DiskLocalLog implements LocalLog, SegmentAccess.ReadableLog, LogOwne
     /** The high watermark in the last WAL record of this process. */
     private long writtenHighWatermark;
 
+    private long witnessedEndOffset;
+
     DiskLocalLog(
             StorageConfig config,
             LogOwner owner,
@@ -160,6 +162,16 @@ final class DiskLocalLog implements LocalLog, SegmentAccess.ReadableLog, LogOwne
     @Override
     public LogTransactions getTransactions() {
         return state.getTransactions();
+    }
+
+    @Override
+    public long getWitnessedEndOffset() {
+        return witnessedEndOffset;
+    }
+
+    @Override
+    public void advanceWitnessedEndOffset(long offset) {
+        witnessedEndOffset = Math.max(witnessedEndOffset, offset);
     }
 
     @Override

@@ -43,16 +43,36 @@ public final class ShardTail {
     }
 
     /** Passes each new image, before the changes of single partitions. */
+    @SuppressWarnings("ReferenceEquality") // Unchanged parts of an image keep their identity.
     public void updateImage(MetadataImage newImage) {
+        boolean hasNewCommits = newImage.committedLogs() != image.committedLogs();
         image = newImage;
+        if (hasNewCommits) {
+            List.copyOf(activeCursors).forEach(TailCursor::updateWitnessedOffset);
+        }
     }
 
-    /** Starts to upload the tail of a new leader. {@code segmentCloser} closes the segment below its argument, if that is open. */
+    /**
+     * Starts to upload the tail of a new leader. {@code segmentCloser} closes the segment below its argument, if that is open, and
+     * {@code witnessListener} runs when {@link LocalLog#getWitnessedEndOffset} has increased.
+     */
     public TailCursor openCursor(
-            LocalLog log, int leaderEpoch, RemoteLog remoteLog, CommitAge commitAge, LongConsumer segmentCloser) {
+            LocalLog log,
+            int leaderEpoch,
+            RemoteLog remoteLog,
+            CommitAge commitAge,
+            LongConsumer segmentCloser,
+            Runnable witnessListener) {
         LogPosition confirmedEnd = getConfirmedEnd(log.getPartitionId());
         TailCursor cursor = new TailCursor(
-                this, log, leaderEpoch, remoteLog, confirmedEnd, segmentCloser, confirmations.requireRound());
+                this,
+                log,
+                leaderEpoch,
+                remoteLog,
+                confirmedEnd,
+                segmentCloser,
+                witnessListener,
+                confirmations.requireRound());
         cursors.add(cursor);
         unpublishedCursors.add(cursor);
         cursor.recordCommit(commitAge.computeAgeNanos());
@@ -74,6 +94,11 @@ public final class ShardTail {
         return Math.max(
                 partition == null ? 0 : partition.remoteLog().endOffset(),
                 getConfirmedEnd(partitionId).endOffset());
+    }
+
+    /** Returns the high watermark in the metadata log. */
+    long getCommittedEndOffset(PartitionId partitionId) {
+        return image.getCommittedLog(partitionId).endOffset();
     }
 
     private LogPosition getConfirmedEnd(PartitionId partitionId) {

@@ -23,6 +23,7 @@ public final class TailCursor {
     private final LocalLog log;
     private final int leaderEpoch;
     private final LongConsumer segmentCloser;
+    private final Runnable witnessListener;
     private final ArrayDeque<CommitMark> marks = new ArrayDeque<>(0);
     private Runnable listener = () -> {};
     private RemoteLog remoteLog;
@@ -48,12 +49,14 @@ public final class TailCursor {
             RemoteLog remoteLog,
             LogPosition confirmedEnd,
             LongConsumer segmentCloser,
+            Runnable witnessListener,
             long requiredRound) {
         this.shard = shard;
         this.log = log;
         this.leaderEpoch = leaderEpoch;
         this.remoteLog = remoteLog;
         this.segmentCloser = segmentCloser;
+        this.witnessListener = witnessListener;
         this.requiredRound = requiredRound;
         // After an unnoticed rollback of every disk, this log may have other records below the confirmed end.
         LocalSegment segment = log.findSegment(confirmedEnd.endOffset() - 1);
@@ -70,6 +73,7 @@ public final class TailCursor {
     /** Reports a higher high watermark. It is on the hot path. */
     public void onCommitted() {
         recordCommit(0);
+        requestUploadForFetches();
     }
 
     void recordCommit(long ageNanos) {
@@ -94,6 +98,7 @@ public final class TailCursor {
         remoteLog = newRemoteLog;
         remoteAckEnabled = isRemoteAckEnabled;
         confirmOffsets(newRemoteLog.endOffset());
+        updateWitnessedOffset();
     }
 
     /** Returns whether the records below {@code endOffset} survive the loss of every disk, those of the controllers included. */
@@ -169,7 +174,28 @@ public final class TailCursor {
 
     void notifyListener() {
         if (!closed) {
+            updateWitnessedOffset();
+            requestUploadForFetches();
             listener.run();
+        }
+    }
+
+    /** The bucket and the metadata log each suffice, so fetches go on while one of them is unavailable. */
+    void updateWitnessedOffset() {
+        if (!remoteAckEnabled) {
+            return;
+        }
+        long offset = Math.max(
+                shard.getCommittedEndOffset(log.getPartitionId()), isInBucket(storedEndOffset) ? storedEndOffset : 0);
+        if (offset > log.getWitnessedEndOffset()) {
+            log.advanceWitnessedEndOffset(offset);
+            witnessListener.run();
+        }
+    }
+
+    private void requestUploadForFetches() {
+        if (remoteAckEnabled && hasCollectableRecords()) {
+            requestUpload();
         }
     }
 

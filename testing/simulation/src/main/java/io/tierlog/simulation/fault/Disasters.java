@@ -90,7 +90,9 @@ public final class Disasters {
         operator.finishPartitionCreation(workload);
         cluster.waitUntilHealthy();
         workload.writeToAllPartitions();
-        simulation.runFor(UNNOTICED_LOSS_LIMIT);
+        if (!cluster.getImage().hasRemoteAcknowledgements()) {
+            simulation.runFor(UNNOTICED_LOSS_LIMIT);
+        }
         prepareDisaster();
         destroyDisks(chooseBrokers(2), broker -> {
             if (random.nextInt(3) == 0) {

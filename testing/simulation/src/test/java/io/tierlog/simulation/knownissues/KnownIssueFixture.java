@@ -225,7 +225,7 @@ abstract class KnownIssueFixture {
         while (emptyFetchCount < 10) {
             long offset = values.isEmpty() ? 0 : values.lastKey() + 1;
             Map<Long, String> fetched =
-                    cluster.awaitLeaderCall(partitionId, service -> fetchValues(service, partitionId, offset));
+                    cluster.awaitLeaderCall(partitionId, service -> fetchValues(service, partitionId, offset, ""));
             values.putAll(fetched);
             emptyFetchCount = fetched.isEmpty() ? emptyFetchCount + 1 : 0;
             simulation.runFor(Duration.ofMillis(100));
@@ -303,12 +303,13 @@ abstract class KnownIssueFixture {
                 cluster.getImage().getTopic(Topic.OFFSETS_TOPIC_NAME).topicId(), 0);
     }
 
-    private static CompletableFuture<Map<Long, String>> fetchValues(
-            LogService service, PartitionId partitionId, long offset) {
+    /** A follower serves the fetch only if {@code clientRack} is not empty. */
+    static CompletableFuture<Map<Long, String>> fetchValues(
+            LogService service, PartitionId partitionId, long offset, String clientRack) {
         CompletableFuture<Map<Long, String>> result = new CompletableFuture<>();
         ReadSession session = service.openReadSession("consumer");
         session.updatePartition(partitionId, offset, -1, -1, 1 << 20);
-        session.fetchRecords(new ReadSession.FetchOptions(1, 1 << 20, 2_000, false, ""), reads -> {
+        session.fetchRecords(new ReadSession.FetchOptions(1, 1 << 20, 2_000, true, clientRack), reads -> {
             Map<Long, String> values = new TreeMap<>();
             for (ReadSession.PartitionRead read : reads) {
                 for (RecordBatch batch : MemoryRecords.readableRecords(

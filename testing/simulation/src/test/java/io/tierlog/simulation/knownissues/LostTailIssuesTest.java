@@ -9,6 +9,7 @@ import io.tierlog.metadata.rpc.ControllerRequest;
 import io.tierlog.simulatedio.ExpectedFailure;
 import io.tierlog.simulatedio.SimulatedDisk;
 import io.tierlog.simulatedio.SimulatedNode;
+import io.tierlog.simulation.cluster.ClientConnection;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
@@ -102,8 +103,6 @@ class LostTailIssuesTest extends KnownIssueFixture {
     }
 
     @Test
-    @ExpectedFailure(
-            "With remote.ack.enable, old disks reuse the offset of a record that was read but not acknowledged")
     void reusesNoOffsetThatAConsumerHasRead() {
         PartitionId orders = createTopic("orders", FIRST_BROKERS, REMOTE_ACK);
         Map<Long, String> observed = new TreeMap<>();
@@ -115,7 +114,7 @@ class LostTailIssuesTest extends KnownIssueFixture {
 
         Map<Long, String> values = resumeWrites(orders);
         values.keySet().retainAll(observed.keySet());
-        assertPromise(() -> assertThat(observed).containsAllEntriesOf(values));
+        assertThat(observed).containsAllEntriesOf(values);
     }
 
     @Test
@@ -171,9 +170,41 @@ class LostTailIssuesTest extends KnownIssueFixture {
     }
 
     @Test
-    @ExpectedFailure("Replicas that a recovery has left out acknowledge writes inside its gap")
+    @ExpectedFailure(
+            "Without remote.ack.enable, replicas that a recovery has left out acknowledge writes inside its gap")
     void acknowledgesNoWriteInsideAGap() {
-        PartitionId orders = createTopic("orders", FIRST_BROKERS, Map.of());
+        PartitionId orders = createTopic("orders", FIRST_BROKERS, LOCAL_ACK);
+        OffsetRange gap = recoverWithoutRunningReplicas(orders);
+
+        Optional<Long> offset = awaitResult(sendBatch(cluster.connectToBroker(1), orders, createBatch(VALUE), true));
+
+        assertPromise(() -> assertThat(offset.filter(gap::containsOffset))
+                .as("acknowledged offset in gap=%s", gap)
+                .isEmpty());
+    }
+
+    @Test
+    void acknowledgesAndServesNothingInsideAGapWithRemoteAcknowledgement() {
+        PartitionId orders = createTopic("orders", FIRST_BROKERS, REMOTE_ACK);
+        OffsetRange gap = recoverWithoutRunningReplicas(orders);
+        ClientConnection replacedLeader = cluster.connectToBroker(1);
+
+        assertThat(awaitResult(sendBatch(replacedLeader, orders, createBatch(VALUE), true)))
+                .isEmpty();
+        assertThat(awaitResult(sendBatch(replacedLeader, orders, createBatch("unreplicated"), false))
+                        .orElseThrow())
+                .matches(gap::containsOffset);
+        runForSeconds(2);
+
+        assertThat(simulation
+                        .await(replacedLeader.callBroker(
+                                service -> fetchValues(service, orders, 0, ""), Duration.ofSeconds(3)))
+                        .values())
+                .containsExactly("first", "second");
+    }
+
+    /** Recovers the partition on broker 3 while brokers 1 and 2 are cut off and keep running, and returns the gap. */
+    private OffsetRange recoverWithoutRunningReplicas(PartitionId orders) {
         produceValue(orders, "first");
         killBrokers(List.of(3));
         produceValue(orders, "second");
@@ -192,13 +223,7 @@ class LostTailIssuesTest extends KnownIssueFixture {
                         Duration.ofSeconds(20)));
         simulation.runUntil(() -> !getRemoteLog(orders).gaps().isEmpty());
         runForSeconds(5);
-        OffsetRange gap = getRemoteLog(orders).gaps().getLast();
-
-        Optional<Long> offset = awaitResult(sendBatch(cluster.connectToBroker(1), orders, createBatch(VALUE), true));
-
-        assertPromise(() -> assertThat(offset.filter(gap::containsOffset))
-                .as("acknowledged offset in gap=%s", gap)
-                .isEmpty());
+        return getRemoteLog(orders).gaps().getLast();
     }
 
     @Test

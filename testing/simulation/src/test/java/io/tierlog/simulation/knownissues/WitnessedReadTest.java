@@ -1,0 +1,71 @@
+package io.tierlog.simulation.knownissues;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tierlog.common.PartitionId;
+import io.tierlog.simulatedio.SimulatedNode;
+import java.time.Duration;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** With {@code remote.ack.enable}, a replica serves a record once the bucket or the metadata log has its offset. Broker 1 leads. */
+class WitnessedReadTest extends KnownIssueFixture {
+    private PartitionId orders;
+
+    @BeforeEach
+    void createOrders() {
+        store.setLatency(Duration.ofMillis(30), Duration.ofMillis(30));
+        orders = createTopic("orders", FIRST_BROKERS, REMOTE_ACK);
+        produceValue(orders, "first");
+        runForSeconds(2);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void wakesAFetchWithinTwoPutsWithoutAQuorum(int brokerId) {
+        cluster.getControllers().getNodes().forEach(SimulatedNode::crash);
+
+        assertThat(measureRead(brokerId)).isLessThan(Duration.ofMillis(150));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void wakesAFetchWithinASecondInAStoreOutage(int brokerId) {
+        store.setOutage(true);
+
+        assertThat(measureRead(brokerId)).isLessThan(Duration.ofSeconds(1));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void servesOnlyEarlierRecordsWithoutAQuorumAndTheStore(int brokerId) {
+        cluster.getControllers().getNodes().forEach(SimulatedNode::crash);
+        store.setOutage(true);
+        simulation.await(sendBatch(cluster.connectToBroker(1), orders, createBatch("second"), false));
+        runForSeconds(2);
+        assertThat(fetchFrom(brokerId, 0)).containsOnlyKeys(0L);
+        assertThat(fetchFrom(brokerId, 1)).isEmpty();
+
+        store.clearFaults();
+        runForSeconds(3);
+
+        assertThat(fetchFrom(brokerId, 0)).containsOnlyKeys(0L, 1L);
+    }
+
+    /** Writes with {@code acks=1}, so that no producer waits for the bucket. */
+    private Duration measureRead(int brokerId) {
+        long startNanos = simulation.getNowNanos();
+        sendBatch(cluster.connectToBroker(1), orders, createBatch("second"), false);
+        assertThat(fetchFrom(brokerId, 1)).containsOnlyKeys(1L);
+        return Duration.ofNanos(simulation.getNowNanos() - startNanos);
+    }
+
+    private Map<Long, String> fetchFrom(int brokerId, long offset) {
+        return simulation.await(cluster.connectToBroker(brokerId)
+                .callBroker(
+                        service -> fetchValues(service, orders, offset, brokerId == 1 ? "" : "rack"),
+                        Duration.ofSeconds(3)));
+    }
+}
