@@ -1,5 +1,6 @@
 package io.tierlog.controller;
 
+import io.tierlog.common.format.AddedField;
 import io.tierlog.common.format.BlobFormat;
 import io.tierlog.metadata.MetadataImage;
 import io.tierlog.metadata.MetadataPosition;
@@ -9,6 +10,7 @@ import io.tierlog.metadata.wire.LogEntry;
 import java.io.IOException;
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The immutable state that the metadata log builds on a controller.
@@ -23,8 +25,15 @@ record ControllerState(MetadataImage image, List<Leadership> leaderships, long w
     private static final int MAX_LEADERSHIP_COUNT = 4096;
     private static final BlobFormat FORMAT = new BlobFormat("Controller snapshot", 0x544C4353, 1);
 
-    /** The entries from {@code firstIndex} up to the next leadership have {@code leadershipId}. */
-    record Leadership(long firstIndex, long leadershipId) {}
+    /**
+     * The entries from {@code firstIndex} up to the next leadership's {@code previousIndex} have {@code leadershipId}.
+     *
+     * @param previousIndex the index of the state before this leadership; null if an earlier release has stored it
+     */
+    record Leadership(
+            long firstIndex,
+            long leadershipId,
+            @AddedField @Nullable Long previousIndex) {}
 
     record StoredState(byte[] image, List<Leadership> leaderships, long wallClockMs) {}
 
@@ -54,7 +63,7 @@ record ControllerState(MetadataImage image, List<Leadership> leaderships, long w
         if (leaderships.isEmpty() || leaderships.getLast().leadershipId() != entry.leadershipId()) {
             newLeaderships = Stream.concat(
                             leaderships.stream().skip(leaderships.size() < MAX_LEADERSHIP_COUNT ? 0 : 1),
-                            Stream.of(new Leadership(position.index(), entry.leadershipId())))
+                            Stream.of(new Leadership(position.index(), entry.leadershipId(), getIndex())))
                     .toList();
         } else if (entry.records().isEmpty() && entry.wallClockMs() == wallClockMs) {
             return this;
@@ -71,6 +80,9 @@ record ControllerState(MetadataImage image, List<Leadership> leaderships, long w
         for (Leadership leadership : leaderships.reversed()) {
             if (leadership.firstIndex() <= index) {
                 return leadership.leadershipId() == applied.leadershipId();
+            }
+            if (leadership.previousIndex() != null && index > leadership.previousIndex()) {
+                return false;
             }
         }
         return leaderships.size() == MAX_LEADERSHIP_COUNT;

@@ -54,6 +54,13 @@ public record MemberReport(
         return Stream.concat(members.stream(), previousMembers.stream()).toList();
     }
 
+    /** Returns whether this controller's last configuration is the joint one that adds it, which may never commit. */
+    boolean isBeingAdded() {
+        return !previousMembers.isEmpty()
+                && hasVoter(peerId)
+                && previousMembers.stream().noneMatch(member -> member.peerId().equals(peerId));
+    }
+
     boolean hasVoter(String voterPeerId) {
         return getVoters().stream().anyMatch(member -> member.peerId().equals(voterPeerId));
     }

@@ -12,14 +12,15 @@ import java.io.InterruptedIOException;
 import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.FileSystemException;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -28,7 +29,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Owns this controller's {@link RatisMember}. A thread samples the other controllers until this one is a member that has
  * caught up: it opens the vote gate, or gives an empty, damaged or replaced directory a new peer id and has the leader
- * add it. Thread-safe.
+ * add it. Afterwards it replaces a damaged snapshot. Thread-safe.
  */
 final class MemberSupervisor {
     private static final Logger LOG = LoggerFactory.getLogger(MemberSupervisor.class);
@@ -47,6 +48,7 @@ final class MemberSupervisor {
     private volatile boolean stopRequested;
     // Owned by the thread.
     private long nextWaitLogNanos;
+    private boolean newlyRestored;
 
     /** {@code leadershipListener} runs on any thread, whenever the member's leadership may have changed. */
     MemberSupervisor(NodeEnvironment environment, RaftConfig config, PeerClient client, Runnable leadershipListener) {
@@ -64,6 +66,14 @@ final class MemberSupervisor {
         try {
             RaftDirectory.Identity identity = directory.readIdentity();
             if (identity != null) {
+                requireOwnNodeId(identity);
+                newlyRestored = directory.isNewlyRestored();
+                if (newlyRestored) {
+                    // A copy of this directory starts another history, which must not pass for that of this member.
+                    QuorumMember self = new QuorumMember(generatePeerId(), config.getOwnAddress());
+                    identity = new RaftDirectory.Identity(self.peerId(), List.of(self), false);
+                    directory.writeIdentity(identity);
+                }
                 member = startMember(identity);
             }
         } catch (IOException e) {
@@ -113,12 +123,20 @@ final class MemberSupervisor {
         }
     }
 
-    private RatisMember startMember(RaftDirectory.Identity identity) throws IOException {
+    private void requireOwnNodeId(RaftDirectory.Identity identity) throws IOException {
         int storedNodeId = new QuorumMember(identity.peerId(), config.getOwnAddress()).getNodeId();
         if (storedNodeId != config.nodeId()) {
             throw new IOException("data.directory=%s belongs to controller node.id=%d, not %d"
                     .formatted(config.dataDirectory(), storedNodeId, config.nodeId()));
         }
+    }
+
+    private String generatePeerId() {
+        return QuorumMember.formatPeerId(
+                config.nodeId(), HexFormat.of().toHexDigits(environment.random().nextLong()));
+    }
+
+    private RatisMember startMember(RaftDirectory.Identity identity) throws IOException {
         return new RatisMember(
                 environment, config, identity, client, Objects.requireNonNull(stateMachine), leadershipListener);
     }
@@ -152,6 +170,10 @@ final class MemberSupervisor {
             while (!stopRequested && !advanceMembership()) {
                 Thread.sleep(SAMPLE_INTERVAL);
             }
+            while (!stopRequested) {
+                Objects.requireNonNull(member).replaceDamagedSnapshot();
+                Thread.sleep(config.electionTimeout());
+            }
         } catch (InterruptedException | IOException | RuntimeException e) {
             if (!stopRequested) {
                 environment.fatalErrorHandler().accept(e);
@@ -162,8 +184,9 @@ final class MemberSupervisor {
     /** Takes one step, and returns whether this controller is now a voter without restrictions. */
     private boolean advanceMembership() throws IOException {
         RatisMember currentMember = member;
-        List<MemberReport> otherReports = sampleOtherMembers(createReport());
+        Map<Endpoint, MemberReport> allReports = fetchOtherReports(createReport());
         MemberReport ownReport = createReport();
+        List<MemberReport> otherReports = selectCompatibleReports(allReports, ownReport);
         MemberReport leaderReport = otherReports.stream()
                 .filter(report -> report.role() == MemberReport.Role.LEADER)
                 .max(Comparator.comparingLong(MemberReport::term))
@@ -182,34 +205,104 @@ final class MemberSupervisor {
             return false;
         }
         VoteGate gate = currentMember.getGate();
-        if (!gate.isOpen() && leaderReport != null && isReplaced(ownReport, leaderReport)) {
-            boolean wasVoter = ownReport.lastEntry().index() >= 0 && ownReport.hasVoter(ownReport.peerId());
+        if (leaderReport != null && mustReplaceDirectory(currentMember, ownReport, leaderReport, otherReports)) {
+            boolean wasVoter = ownReport.lastEntry().index() >= 0
+                    && ownReport.hasVoter(ownReport.peerId())
+                    && !ownReport.isBeingAdded();
             boolean isListed = leaderReport.members().stream().anyMatch(voter -> voter.getNodeId() == config.nodeId());
             replaceDirectory(
                     !isListed && (wasVoter || currentMember.getIdentity().removed()));
             return false;
         }
-        if (VoteGate.areReportsSufficient(ownReport, otherReports)) {
-            gate.applyReports(otherReports);
-            leadershipListener.run();
-        } else if (!gate.isOpen()) {
-            logWait(
-                    "Waiting at the vote gate: of the voters %s, only %s have reported. Start the others, or see 'tierlog controller --help'"
-                            .formatted(
-                                    ownReport.members().stream()
-                                            .map(QuorumMember::getNodeId)
-                                            .toList(),
-                                    otherReports.stream()
-                                            .map(MemberReport::nodeId)
-                                            .toList()));
+        if (gate.isOpen()) {
+            if (VoteGate.areReportsSufficient(ownReport, otherReports)) {
+                gate.applyReports(otherReports);
+            }
+        } else {
+            tryToOpenGate(currentMember, ownReport, allReports);
         }
         gate.applyOwnLastEntry(ownReport.lastEntry());
-        return gate.isOpen() && !gate.hasLogBound();
+        return gate.isOpen()
+                && !gate.hasLogBound()
+                && ownReport.hasVoter(ownReport.peerId())
+                && !ownReport.isBeingAdded();
     }
 
-    private static boolean isReplaced(MemberReport ownReport, MemberReport leaderReport) {
-        return !leaderReport.hasVoter(ownReport.peerId())
-                && MemberReport.LOG_ORDER.compare(leaderReport.lastEntry(), ownReport.lastEntry()) >= 0;
+    private void tryToOpenGate(RatisMember gatedMember, MemberReport ownReport, Map<Endpoint, MemberReport> allReports)
+            throws IOException {
+        List<MemberReport> reports = selectCompatibleReports(allReports, ownReport);
+        Set<Integer> requiredIds = new TreeSet<>();
+        ownReport.members().forEach(voter -> requiredIds.add(voter.getNodeId()));
+        boolean sufficient = VoteGate.areReportsSufficient(ownReport, reports);
+        if (gatedMember.isSelfElecting()) {
+            if (!VoteGate.allowsSelfElection(ownReport, reports)) {
+                logWait(
+                        "Waiting at the vote gate: another controller has entries that this disk lacks, so it is an old copy. Start all other controllers");
+                return;
+            }
+            // The quorum may have grown by any configured controller since this disk was copied.
+            requiredIds.addAll(config.raftAddresses().keySet());
+            sufficient &= newlyRestored
+                    || requiredIds.stream()
+                            .allMatch(nodeId -> nodeId == config.nodeId()
+                                    || allReports.values().stream().anyMatch(report -> report.nodeId() == nodeId));
+        } else if (sufficient && VoteGate.mayHaveUnreportedLeader(ownReport, reports)) {
+            List<Endpoint> addresses = allReports.keySet().stream()
+                    .filter(address -> MemberReport.areCompatible(
+                            Objects.requireNonNull(allReports.get(address)).lineage(), ownReport.lineage()))
+                    .toList();
+            reports = selectCompatibleReports(
+                    client.fetchReports(addresses, new PeerMessage.FenceTerms(VoteGate.findHighestTerm(reports) + 1)),
+                    ownReport);
+            sufficient = VoteGate.areReportsSufficient(ownReport, reports);
+        }
+        if (sufficient) {
+            gatedMember.openGate(reports);
+            leadershipListener.run();
+        } else if (!VoteGate.findNewestReport(ownReport, reports).hasVoter(ownReport.peerId())) {
+            logWait(
+                    "Waiting at the vote gate: another controller has a newer log without this one, and this log's voters have not confirmed that. Start them; if they have all been replaced, or if that controller has halted, see docs/controllers.md");
+        } else {
+            logWait(
+                    "Waiting at the vote gate: of the controllers %s, only %s have reported. Start the others, or see 'tierlog controller --help'"
+                            .formatted(
+                                    requiredIds,
+                                    reports.stream().map(MemberReport::nodeId).toList()));
+        }
+    }
+
+    private static boolean mustReplaceDirectory(
+            RatisMember currentMember, MemberReport ownReport, MemberReport leaderReport, List<MemberReport> reports) {
+        if ((currentMember.getGate().isOpen() && !ownReport.isBeingAdded())
+                || MemberReport.LOG_ORDER.compare(leaderReport.lastEntry(), ownReport.lastEntry()) < 0) {
+            return false;
+        }
+        // A self-electing member could not follow the leader without an election timer.
+        return currentMember.isSelfElecting()
+                || (!leaderReport.hasVoter(ownReport.peerId()) && isRemovalConfirmed(ownReport, reports));
+    }
+
+    /**
+     * One leader proves nothing, because an old disk can lead a quorum of its own. A majority of this log's voters must confirm
+     * the removal, and one of them under the peer id that this log has for it.
+     */
+    private static boolean isRemovalConfirmed(MemberReport ownReport, List<MemberReport> reports) {
+        if (ownReport.lastEntry().index() < 0 || !ownReport.hasVoter(ownReport.peerId())) {
+            return true;
+        }
+        List<Integer> voterIds = (ownReport.previousMembers().isEmpty()
+                        ? ownReport.members()
+                        : ownReport.previousMembers())
+                .stream().map(QuorumMember::getNodeId).toList();
+        long otherVoterCount =
+                voterIds.stream().filter(nodeId -> nodeId != ownReport.nodeId()).count();
+        List<MemberReport> confirmations = reports.stream()
+                .filter(report -> voterIds.contains(report.nodeId())
+                        && (report.role() == MemberReport.Role.LEADER || report.role() == MemberReport.Role.FOLLOWER)
+                        && !report.hasVoter(ownReport.peerId()))
+                .toList();
+        return confirmations.size() >= Math.min(otherVoterCount, voterIds.size() / 2 + 1)
+                && confirmations.stream().anyMatch(report -> ownReport.hasVoter(report.peerId()));
     }
 
     private void replaceDirectory(boolean removed) throws IOException {
@@ -218,12 +311,7 @@ final class MemberSupervisor {
         if (oldMember != null) {
             oldMember.close();
         }
-        RaftDirectory.Identity identity = new RaftDirectory.Identity(
-                QuorumMember.formatPeerId(
-                        config.nodeId(),
-                        HexFormat.of().toHexDigits(environment.random().nextLong())),
-                List.of(),
-                removed);
+        RaftDirectory.Identity identity = new RaftDirectory.Identity(generatePeerId(), List.of(), removed);
         LOG.info(
                 "This controller holds no log of a current member; it continues with the new peerId={}",
                 identity.peerId());
@@ -260,19 +348,24 @@ final class MemberSupervisor {
 
     /** Returns the reports of the other configured controllers, of this log's voters, and of the voters that they name. */
     List<MemberReport> sampleOtherMembers(MemberReport ownReport) throws InterruptedIOException {
+        return selectCompatibleReports(fetchOtherReports(ownReport), ownReport);
+    }
+
+    private Map<Endpoint, MemberReport> fetchOtherReports(MemberReport ownReport) throws InterruptedIOException {
         Set<Endpoint> addresses = new LinkedHashSet<>(config.raftAddresses().values());
         ownReport.getVoters().forEach(voter -> addresses.add(voter.raftAddress()));
         addresses.remove(config.getOwnAddress());
-        List<MemberReport> reports =
-                new ArrayList<>(client.fetchReports(addresses).values());
-        reports.addAll(client.fetchReports(reports.stream()
-                        .flatMap(report -> report.getVoters().stream())
-                        .filter(voter ->
-                                voter.getNodeId() != config.nodeId() && !addresses.contains(voter.raftAddress()))
-                        .map(QuorumMember::raftAddress)
-                        .toList())
-                .values());
-        return reports.stream()
+        Map<Endpoint, MemberReport> reports = client.fetchReports(addresses);
+        reports.putAll(client.fetchReports(reports.values().stream()
+                .flatMap(report -> report.getVoters().stream())
+                .filter(voter -> voter.getNodeId() != config.nodeId() && !addresses.contains(voter.raftAddress()))
+                .map(QuorumMember::raftAddress)
+                .toList()));
+        return reports;
+    }
+
+    private List<MemberReport> selectCompatibleReports(Map<Endpoint, MemberReport> reports, MemberReport ownReport) {
+        return reports.values().stream()
                 .filter(report -> report.nodeId() != config.nodeId()
                         && MemberReport.areCompatible(report.lineage(), ownReport.lineage()))
                 .toList();

@@ -56,9 +56,13 @@ final class PeerClient {
 
     /** Queries all {@code addresses} in parallel, and returns the reports of those that answer. */
     Map<Endpoint, MemberReport> fetchReports(Collection<Endpoint> addresses) throws InterruptedIOException {
+        return fetchReports(addresses, new PeerMessage.GetReport());
+    }
+
+    Map<Endpoint, MemberReport> fetchReports(Collection<Endpoint> addresses, PeerMessage request)
+            throws InterruptedIOException {
         Map<Endpoint, CompletableFuture<PeerMessage>> calls = new LinkedHashMap<>();
-        addresses.forEach(address ->
-                calls.computeIfAbsent(address, _ -> startCall(address, new PeerMessage.GetReport(), reportTimeout)));
+        addresses.forEach(address -> calls.computeIfAbsent(address, _ -> startCall(address, request, reportTimeout)));
         Map<Endpoint, MemberReport> reports = new LinkedHashMap<>();
         for (Map.Entry<Endpoint, CompletableFuture<PeerMessage>> call : calls.entrySet()) {
             if (awaitMessage(call.getValue(), reportTimeout) instanceof PeerMessage.Report(MemberReport report)) {

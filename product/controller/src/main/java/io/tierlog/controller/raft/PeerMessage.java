@@ -21,6 +21,9 @@ sealed interface PeerMessage {
     /** Answered by {@link Report}. */
     record GetReport() implements PeerMessage {}
 
+    /** Requests that the receiver refuse the leaders of all terms below {@code term}; answered by a later {@link Report}. */
+    record FenceTerms(long term) implements PeerMessage {}
+
     record Report(MemberReport report) implements PeerMessage {}
 
     /** Requests that the leader add the sender's new peer id. This and the following requests are answered by {@link Done}. */

@@ -2,6 +2,7 @@ package io.tierlog.controller.raft;
 
 import io.tierlog.common.Endpoint;
 import io.tierlog.common.format.BlobFormat;
+import io.tierlog.common.format.CorruptDataException;
 import io.tierlog.common.io.Disk;
 import io.tierlog.metadata.codec.MetadataCodec;
 import java.io.IOException;
@@ -90,6 +91,24 @@ final class RaftDirectory {
         });
     }
 
+    /** Throws if Ratis's file of the term and the vote is missing or empty, although the log is in use. */
+    void checkTermFile(String groupDirectoryName) throws IOException {
+        Path currentDirectory = getLogDirectory().resolve(groupDirectoryName).resolve("current");
+        Path termFile = currentDirectory.resolve("raft-meta");
+        boolean damaged = disk.exists(termFile)
+                ? disk.getFileSize(termFile) == 0
+                : disk.exists(currentDirectory)
+                        && disk.listDirectory(currentDirectory).stream().anyMatch(name -> !name.endsWith(".tmp"));
+        if (damaged) {
+            throw new CorruptDataException(termFile + " is missing or empty");
+        }
+    }
+
+    /** Returns whether no member has run on this directory since a restore. */
+    boolean isNewlyRestored() throws IOException {
+        return disk.exists(getInitialSnapshotPath());
+    }
+
     /** Returns the stored identity, or null if there is none. */
     @Nullable
     Identity readIdentity() throws IOException {
@@ -114,7 +133,7 @@ final class RaftDirectory {
         writeIdentity(identity);
     }
 
-    private void writeIdentity(Identity identity) throws IOException {
+    void writeIdentity(Identity identity) throws IOException {
         disk.replaceFile(identityPath, IDENTITY_FORMAT.encode(MetadataCodec.encodeValue(identity)));
     }
 }

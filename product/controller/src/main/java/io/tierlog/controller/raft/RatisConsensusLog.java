@@ -166,6 +166,12 @@ public final class RatisConsensusLog implements ConsensusLog, AutoCloseable {
             return new PeerMessage.Report(createReport());
         }
         RatisMember currentMember = supervisor.getMember();
+        if (request instanceof PeerMessage.FenceTerms(long term)) {
+            if (currentMember != null) {
+                currentMember.getGate().raiseTermBound(term);
+            }
+            return new PeerMessage.Report(createReport());
+        }
         if (currentMember == null) {
             throw new PeerCallException("node.id=%d has no metadata log".formatted(config.nodeId()));
         }
@@ -202,7 +208,7 @@ public final class RatisConsensusLog implements ConsensusLog, AutoCloseable {
             throw new IOException("node.id=%d is not waiting at the vote gate".formatted(config.nodeId()));
         }
         LOG.warn("An operator overrode the vote gate; if this disk is an old copy, committed metadata can be lost");
-        gatedMember.getGate().applyReports(supervisor.sampleOtherMembers(gatedMember.createReport()));
+        gatedMember.openGate(supervisor.sampleOtherMembers(gatedMember.createReport()));
         publishLeadership();
     }
 }

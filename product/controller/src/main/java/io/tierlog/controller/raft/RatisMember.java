@@ -4,7 +4,6 @@ import io.tierlog.common.io.NodeEnvironment;
 import io.tierlog.controller.consensus.ConsensusLog;
 import io.tierlog.metadata.MetadataPosition;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.Comparator;
@@ -18,6 +17,11 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import org.apache.ratis.conf.Parameters;
 import org.apache.ratis.conf.RaftProperties;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.RaftGroupIdProto;
+import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.protocol.ClientId;
 import org.apache.ratis.protocol.Message;
 import org.apache.ratis.protocol.RaftClientReply;
@@ -27,28 +31,32 @@ import org.apache.ratis.protocol.RaftGroupId;
 import org.apache.ratis.protocol.RaftPeer;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.protocol.SetConfigurationRequest;
+import org.apache.ratis.protocol.SnapshotManagementRequest;
 import org.apache.ratis.protocol.TransferLeadershipRequest;
 import org.apache.ratis.server.DivisionInfo;
 import org.apache.ratis.server.RaftConfiguration;
 import org.apache.ratis.server.RaftServer;
-import org.apache.ratis.server.RaftServerConfigKeys;
 import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.statemachine.SnapshotInfo;
 import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
-import org.apache.ratis.util.SizeInBytes;
-import org.apache.ratis.util.TimeDuration;
+import org.apache.ratis.util.IOUtils;
+import org.apache.ratis.util.LifeCycle;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** One Ratis server under one peer id, with its vote gate. Thread-safe. */
-final class RatisMember implements AutoCloseable {
+final class RatisMember implements RatisTransport.Owner, AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(RatisMember.class);
-    private static final RaftGroupId GROUP_ID =
-            RaftGroupId.valueOf(UUID.fromString("7e1e7109-0000-4000-8000-000000000001"));
+    static final RaftGroupId GROUP_ID = RaftGroupId.valueOf(UUID.fromString("7e1e7109-0000-4000-8000-000000000001"));
     private static final Duration APPEND_TIMEOUT = Duration.ofSeconds(5);
+    private static final Duration CHANGE_CHECK_INTERVAL = Duration.ofMillis(10);
     private static final Duration TRANSFER_TIMEOUT = Duration.ofMillis(500);
+
+    /** In election timeouts: 9.6 s by default. */
+    private static final int MAX_NEW_MEMBER_SILENCE = 32;
 
     private final int nodeId;
     private final QuorumMember self;
@@ -57,13 +65,23 @@ final class RatisMember implements AutoCloseable {
     private final ConsensusLog.StateMachine stateMachine;
     private final VoteGate gate = new VoteGate();
     private final RatisTransport transport;
+    private final Duration electionTimeout;
+    private final RaftProperties properties;
+    private final RatisStateMachine adapter;
     private final RaftServer server;
+    private final GuardedServer guardedServer;
+    private final ProgressMonitor progress = new ProgressMonitor();
+    private final Thread monitorThread =
+            Thread.ofPlatform().name("raft-monitor").daemon().unstarted(this::monitorProgress);
     private final RaftServer.Division division;
     private final ClientId clientId = ClientId.randomId();
     private final AtomicLong nextCallId = new AtomicLong();
 
     /** Whether a failure of the server stops the node; false while it starts or is being closed. */
     private volatile boolean running;
+
+    /** Whether the stored configuration lets this member elect itself without an RPC, which the gate would not see. */
+    private volatile boolean selfElecting;
 
     /** Starts the server with a closed gate, and applies the entries up to its commit index. */
     RatisMember(
@@ -79,30 +97,34 @@ final class RatisMember implements AutoCloseable {
         this.stateMachine = stateMachine;
         this.self = new QuorumMember(identity.peerId(), config.getOwnAddress());
         this.client = client;
-        this.transport = new RatisTransport(self, config.raftAddresses(), client, gate, stateMachine::getLineage);
+        this.transport = new RatisTransport(this, self, config.raftAddresses(), client, gate, stateMachine::getLineage);
         RaftDirectory directory = new RaftDirectory(environment.disk(), config.dataDirectory());
-        RaftProperties properties = createProperties(config, directory.getLogDirectory());
+        directory.checkTermFile(GROUP_ID.getUuid().toString());
+        this.electionTimeout = config.electionTimeout();
+        this.properties = RatisProperties.createProperties(config, directory.getLogDirectory());
         Parameters parameters = new Parameters();
         RatisRpcType.installTransport(transport, properties, parameters);
         AtomicReference<@Nullable Throwable> startFailure = new AtomicReference<>();
+        this.adapter = new RatisStateMachine(
+                stateMachine,
+                environment.disk(),
+                directory.getInitialSnapshotPath(),
+                config.snapshotIntervalEntries() / 4,
+                roleChangeListener,
+                this::applyStoredConfiguration,
+                error -> {
+                    startFailure.compareAndSet(null, error);
+                    if (running) {
+                        environment.fatalErrorHandler().accept(error);
+                    }
+                });
         this.server = RaftServer.newBuilder()
                 .setServerId(RaftPeerId.valueOf(identity.peerId()))
                 .setGroup(RaftGroup.valueOf(GROUP_ID, toRaftPeers(identity.initialMembers())))
                 .setOption(RaftStorage.StartupOption.RECOVER)
                 .setProperties(properties)
                 .setParameters(parameters)
-                .setStateMachine(new RatisStateMachine(
-                        stateMachine,
-                        environment.disk(),
-                        directory.getInitialSnapshotPath(),
-                        config.snapshotIntervalEntries() / 4,
-                        roleChangeListener,
-                        error -> {
-                            startFailure.compareAndSet(null, error);
-                            if (running) {
-                                environment.fatalErrorHandler().accept(error);
-                            }
-                        }))
+                .setStateMachine(adapter)
                 .build();
         try {
             server.start();
@@ -117,6 +139,8 @@ final class RatisMember implements AutoCloseable {
             server.close();
             throw new IOException("Cannot open the metadata log in " + directory.getLogDirectory(), e);
         }
+        this.guardedServer = new GuardedServer(server, division.getRaftLog()::getFlushIndex);
+        monitorThread.start();
         running = true;
         if (startFailure.get() != null) {
             close();
@@ -133,15 +157,89 @@ final class RatisMember implements AutoCloseable {
         return gate;
     }
 
+    boolean isSelfElecting() {
+        return selfElecting;
+    }
+
+    /** Opens the gate with the bounds of {@code otherReports}, and starts the election timer of a self-electing member. */
+    synchronized void openGate(List<MemberReport> otherReports) throws IOException {
+        gate.applyReports(otherReports);
+        if (selfElecting) {
+            selfElecting = false;
+            RatisProperties.allowFirstElection(properties);
+            // Only a vote request makes Ratis replace a running timer. This one names no log, and can elect nobody.
+            server.requestVote(RequestVoteRequestProto.newBuilder()
+                    .setServerRequest(RaftRpcRequestProto.newBuilder()
+                            .setRequestorId(server.getId().toByteString())
+                            .setReplyId(server.getId().toByteString())
+                            .setRaftGroupId(RaftGroupIdProto.newBuilder().setId(GROUP_ID.toByteString())))
+                    .setCandidateTerm(createReport().term() + 1)
+                    .build());
+        }
+    }
+
     PeerMessage handleCall(PeerMessage.RaftCall call) throws IOException {
-        return transport.handleCall(call, server, division.getRaftConf().getPeer(server.getId()) != null);
+        return transport.handleCall(call, guardedServer, isVoter());
+    }
+
+    /** Ratis lets a new member vote only after a leader's append, but a quorum of two has no leader without that vote. */
+    @Override
+    public RequestVoteReplyProto castVote(RequestVoteRequestProto request) throws IOException {
+        if (division.getInfo().getLifeCycleState() == LifeCycle.State.STARTING) {
+            if (isVoter()) {
+                // This append changes neither the log nor the term.
+                guardedServer.appendEntries(AppendEntriesRequestProto.newBuilder()
+                        .setServerRequest(request.getServerRequest())
+                        .setLeaderTerm(division.getInfo().getCurrentTerm())
+                        .build());
+            } else if (isFromSoleVoter(request)) {
+                // The gate stands in for the stored vote. The server would stop at its first election timeout.
+                if (!request.getPreVote()) {
+                    gate.raiseTermBound(request.getCandidateTerm());
+                }
+                return RequestVoteReplyProto.newBuilder()
+                        .setServerReply(RatisTransport.createReplyHeader(request.getServerRequest(), true))
+                        .setTerm(request.getCandidateTerm())
+                        .build();
+            }
+        }
+        return guardedServer.requestVote(request);
+    }
+
+    @Override
+    public boolean isAbstaining() {
+        return progress.isAbstaining();
+    }
+
+    @Override
+    public boolean isBeingAdded() {
+        return createReport().isBeingAdded();
+    }
+
+    @Override
+    public void verifySnapshot(long index) throws IOException {
+        adapter.verifySnapshot(index);
+    }
+
+    /** Starts to write a new snapshot if this member leads and could not send its latest one. */
+    void replaceDamagedSnapshot() throws IOException {
+        if (division.getInfo().isLeader() && adapter.isSnapshotDamaged()) {
+            LOG.warn("The latest snapshot of the metadata log is damaged or missing; writing a new one");
+            server.snapshotManagementAsync(SnapshotManagementRequest.newCreate(
+                            clientId,
+                            server.getId(),
+                            GROUP_ID,
+                            nextCallId.getAndIncrement(),
+                            APPEND_TIMEOUT.toMillis(),
+                            1))
+                    .exceptionally(_ -> null);
+        }
     }
 
     /** Returns the term in which this member leads and has applied all earlier entries. */
     long getLeaderTerm() {
         DivisionInfo info = division.getInfo();
         long term = info.getCurrentTerm();
-        // The only member of a quorum elects itself without an RPC, so the gate is checked here too.
         return gate.isOpen() && info.isLeaderReady() && info.getCurrentTerm() == term ? term : ConsensusLog.NOT_LEADER;
     }
 
@@ -151,8 +249,12 @@ final class RatisMember implements AutoCloseable {
         return switch (getRole(division.getRaftConf())) {
             case GATED -> "it waits at the vote gate for the reports of the other controllers";
             case JOINING, UNFORMATTED -> "it waits for a leader to add it to the quorum";
-            case LEADER, FOLLOWER, CANDIDATE ->
-                division.getInfo().getLeaderId() == null ? "the quorum has no leader that reaches it" : null;
+            case LEADER, FOLLOWER, CANDIDATE -> {
+                String stallReason = progress.findStallReason();
+                yield stallReason == null && division.getInfo().getLeaderId() == null
+                        ? "the quorum has no leader that reaches it"
+                        : stallReason;
+            }
         };
     }
 
@@ -201,7 +303,8 @@ final class RatisMember implements AutoCloseable {
 
     /** Replaces the voters {@code expectedMembers} by {@code members} through joint consensus, and waits for the commit. */
     void changeMembers(List<QuorumMember> expectedMembers, List<QuorumMember> members) throws IOException {
-        RaftClientReply reply = server.setConfiguration(new SetConfigurationRequest(
+        long startNanos = System.nanoTime();
+        CompletableFuture<RaftClientReply> change = server.setConfigurationAsync(new SetConfigurationRequest(
                 clientId,
                 server.getId(),
                 GROUP_ID,
@@ -211,20 +314,36 @@ final class RatisMember implements AutoCloseable {
                         .setServersInCurrentConf(toRaftPeers(expectedMembers))
                         .setServersInNewConf(toRaftPeers(members))
                         .build()));
+        // Ratis checks its own staging timeout only when it is idle, and only a new term ends a staging otherwise.
+        while (!change.isDone()) {
+            Delays.sleepBeforeRetry(CHANGE_CHECK_INTERVAL);
+            for (QuorumMember member : members) {
+                Duration silence = transport.measureSilence(member.peerId(), startNanos);
+                if (division.getRaftConf().getPeer(RaftPeerId.valueOf(member.peerId())) == null
+                        && silence.compareTo(electionTimeout.multipliedBy(MAX_NEW_MEMBER_SILENCE)) > 0
+                        && !change.isDone()) {
+                    String reason = "the new member peerId=%s has not answered for %d ms"
+                            .formatted(member.peerId(), silence.toMillis());
+                    stepDown(reason);
+                    throw new IOException(reason);
+                }
+            }
+        }
+        RaftClientReply reply = IOUtils.getFromFuture(change, () -> "the change of the voters");
         if (!reply.isSuccess()) {
             throw reply.getException();
         }
     }
 
-    /** Makes {@code successor} the leader, if it can catch up in a short time; otherwise an election follows later. */
-    void transferLeadership(String successorPeerId) {
+    /** Makes {@code successorPeerId} the leader, if it can catch up in a short time. With null, an election follows. */
+    void transferLeadership(@Nullable String successorPeerId) {
         try {
             server.transferLeadership(new TransferLeadershipRequest(
                     clientId,
                     server.getId(),
                     GROUP_ID,
                     nextCallId.getAndIncrement(),
-                    RaftPeerId.valueOf(successorPeerId),
+                    successorPeerId == null ? null : RaftPeerId.valueOf(successorPeerId),
                     TRANSFER_TIMEOUT.toMillis()));
         } catch (IOException e) {
             LOG.info("Cannot transfer controller leadership to peerId={}: {}", successorPeerId, e.getMessage());
@@ -234,7 +353,59 @@ final class RatisMember implements AutoCloseable {
     @Override
     public void close() throws IOException {
         running = false;
+        monitorThread.interrupt();
         server.close();
+    }
+
+    private boolean isVoter() {
+        return division.getRaftConf().getPeer(server.getId()) != null;
+    }
+
+    /** Returns whether the candidate is the only voter that this log knows, and has this member's term and entries. */
+    private boolean isFromSoleVoter(RequestVoteRequestProto request) {
+        MemberReport report = createReport();
+        return report.getVoters().size() == 1
+                && report.hasVoter(request.getServerRequest().getRequestorId().toStringUtf8())
+                && request.getCandidateTerm() >= report.term()
+                && MemberReport.LOG_ORDER.compare(RatisTransport.getCandidateLastEntry(request), report.lastEntry())
+                        >= 0;
+    }
+
+    private void applyStoredConfiguration(RaftConfiguration configuration) {
+        Collection<RaftPeer> voters = configuration.getPreviousPeers().isEmpty()
+                ? configuration.getCurrentPeers()
+                : configuration.getPreviousPeers();
+        selfElecting = voters.size() == 1 && voters.contains(self.toRaftPeer());
+        if (selfElecting) {
+            RatisProperties.postponeFirstElection(properties);
+        }
+    }
+
+    /** A leader's heartbeats prevent elections even if it commits nothing. This thread never waits for the disk. */
+    private void monitorProgress() {
+        try {
+            while (true) {
+                Thread.sleep(electionTimeout);
+                RaftLog log = division.getRaftLog();
+                if (progress.recordSample(new ProgressMonitor.Sample(
+                        division.getInfo().isLeader(),
+                        log.getNextIndex() - 1,
+                        log.getFlushIndex(),
+                        log.getLastCommittedIndex(),
+                        division.getInfo().getLastAppliedIndex(),
+                        transport.getLeaderCommitIndex()))) {
+                    stepDown("its entries are not committed and applied");
+                }
+            }
+        } catch (InterruptedException | IllegalStateException e) {
+            LOG.debug("The member has been closed", e);
+        }
+    }
+
+    /** Ends this member's leadership. Unlike a transfer, it needs no commit, and works during a change of the voters. */
+    private void stepDown(String reason) {
+        LOG.warn("This controller gives up its Raft leadership, because {}", reason);
+        Thread.startVirtualThread(() -> transferLeadership(null));
     }
 
     private CompletableFuture<RaftClientReply> submitRequest(RaftClientRequest request) {
@@ -267,39 +438,5 @@ final class RatisMember implements AutoCloseable {
                 .map(member -> member.peerId().equals(self.peerId()) ? self : client.resolveAddress(member))
                 .sorted(Comparator.comparingInt(QuorumMember::getNodeId))
                 .toList();
-    }
-
-    private static RaftProperties createProperties(RaftConfig config, Path logDirectory) {
-        RaftProperties properties = new RaftProperties();
-        TimeDuration electionTimeout =
-                TimeDuration.valueOf(config.electionTimeout().toMillis(), TimeUnit.MILLISECONDS);
-        RaftServerConfigKeys.setStorageDir(properties, List.of(logDirectory.toFile()));
-        RaftServerConfigKeys.Rpc.setTimeoutMin(properties, electionTimeout);
-        RaftServerConfigKeys.Rpc.setTimeoutMax(properties, electionTimeout.multiply(2));
-        // A former leader may have the only log that can win, so it must not abstain for the default of 10 s.
-        RaftServerConfigKeys.LeaderElection.setLeaderStepDownWaitTime(properties, TimeDuration.ONE_SECOND);
-        RaftServerConfigKeys.LeaderElection.setMemberMajorityAdd(properties, true);
-        RaftServerConfigKeys.setStagingTimeout(properties, TimeDuration.valueOf(10, TimeUnit.SECONDS));
-        // By default, a pause of one minute closes the server.
-        RaftServerConfigKeys.setCloseThreshold(properties, TimeDuration.valueOf(3650, TimeUnit.DAYS));
-
-        SizeInBytes entryLimit = SizeInBytes.valueOf(ConsensusLog.MAX_ENTRY_BYTES + (1 << 20));
-        RaftServerConfigKeys.Log.Appender.setBufferByteLimit(properties, entryLimit);
-        RaftServerConfigKeys.Log.setWriteBufferSize(properties, SizeInBytes.valueOf(entryLimit.getSize() + 8));
-        RaftServerConfigKeys.Log.Appender.setSnapshotChunkSizeMax(properties, SizeInBytes.valueOf(1 << 20));
-        RaftServerConfigKeys.Log.setSegmentSizeMax(properties, SizeInBytes.valueOf(config.logSegmentBytes()));
-        RaftServerConfigKeys.Log.setPreallocatedSize(properties, SizeInBytes.valueOf(1 << 20));
-        // A torn or damaged tail makes the log an old copy, which the vote gate tolerates.
-        RaftServerConfigKeys.Log.setCorruptionPolicy(
-                properties, RaftServerConfigKeys.Log.CorruptionPolicy.WARN_AND_RETURN);
-        RaftServerConfigKeys.Log.setPurgeUptoSnapshotIndex(properties, true);
-        RaftServerConfigKeys.Log.setPurgeGap(properties, 1);
-        RaftServerConfigKeys.Log.setPurgePreservationLogNum(properties, config.snapshotIntervalEntries() / 8);
-
-        RaftServerConfigKeys.Snapshot.setAutoTriggerEnabled(properties, true);
-        RaftServerConfigKeys.Snapshot.setAutoTriggerThreshold(properties, config.snapshotIntervalEntries());
-        RaftServerConfigKeys.Snapshot.setTriggerWhenStopEnabled(properties, false);
-        RaftServerConfigKeys.Snapshot.setRetentionFileNum(properties, 2);
-        return properties;
     }
 }

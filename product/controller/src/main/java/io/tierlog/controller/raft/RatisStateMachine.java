@@ -1,5 +1,6 @@
 package io.tierlog.controller.raft;
 
+import io.tierlog.common.format.CorruptDataException;
 import io.tierlog.common.io.Disk;
 import io.tierlog.common.io.DiskFile;
 import io.tierlog.controller.consensus.ConsensusLog;
@@ -15,16 +16,20 @@ import java.util.function.Supplier;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.protocol.Message;
 import org.apache.ratis.protocol.RaftGroupId;
+import org.apache.ratis.server.RaftConfiguration;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.raftlog.RaftLog;
+import org.apache.ratis.server.storage.FileInfo;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.statemachine.StateMachineStorage;
 import org.apache.ratis.statemachine.TransactionContext;
 import org.apache.ratis.statemachine.impl.BaseStateMachine;
 import org.apache.ratis.statemachine.impl.SimpleStateMachineStorage;
 import org.apache.ratis.statemachine.impl.SingleFileSnapshotInfo;
+import org.apache.ratis.util.FileUtils;
 import org.apache.ratis.util.LifeCycle;
+import org.apache.ratis.util.MD5FileUtil;
 import org.jspecify.annotations.Nullable;
 
 /** Adapts a {@link ConsensusLog.StateMachine} to Ratis, and keeps its snapshots in files. */
@@ -41,17 +46,22 @@ final class RatisStateMachine extends BaseStateMachine {
     private final Path initialSnapshotPath;
     private final int maxSnapshotLagEntries;
     private final Runnable roleChangeListener;
+    private final Consumer<RaftConfiguration> configurationListener;
     private final Consumer<Throwable> failureHandler;
     private volatile @Nullable Path receiveDirectory;
     private volatile @Nullable PendingSnapshot pendingSnapshot;
+    private volatile long damagedSnapshotIndex = RaftLog.INVALID_LOG_INDEX;
 
+    /** {@code configurationListener} receives the stored configuration, before Ratis starts its election timer. */
     RatisStateMachine(
             ConsensusLog.StateMachine delegate,
             Disk disk,
             Path initialSnapshotPath,
             int maxSnapshotLagEntries,
             Runnable roleChangeListener,
+            Consumer<RaftConfiguration> configurationListener,
             Consumer<Throwable> failureHandler) {
+        this.configurationListener = configurationListener;
         this.delegate = delegate;
         this.disk = disk;
         this.initialSnapshotPath = initialSnapshotPath;
@@ -63,8 +73,11 @@ final class RatisStateMachine extends BaseStateMachine {
     @Override
     public void initialize(RaftServer server, RaftGroupId groupId, RaftStorage raftStorage) throws IOException {
         super.initialize(server, groupId, raftStorage);
-        storage.init(raftStorage);
+        // An interrupted installation leaves received files, and may leave no snapshot directory.
         receiveDirectory = raftStorage.getStorageDir().getTmpDir().toPath();
+        FileUtils.deleteFully(receiveDirectory);
+        disk.createDirectories(raftStorage.getStorageDir().getStateMachineDir().toPath());
+        storage.init(raftStorage);
         if (disk.exists(initialSnapshotPath)) {
             if (storage.getLatestSnapshot() == null) {
                 byte[] content = disk.readFile(initialSnapshotPath);
@@ -73,6 +86,40 @@ final class RatisStateMachine extends BaseStateMachine {
             disk.delete(initialSnapshotPath);
         }
         getLifeCycle().startAndTransition(this::loadSnapshot, IOException.class);
+        SingleFileSnapshotInfo snapshot = storage.getLatestSnapshot();
+        configurationListener.accept(StoredLog.recoverLog(
+                disk,
+                raftStorage,
+                snapshot == null ? null : snapshot.getTermIndex(),
+                server.getDivision(groupId).getRaftConf()));
+    }
+
+    /** Throws unless the snapshot at {@code index} is the latest one and matches its digest. */
+    void verifySnapshot(long index) throws IOException {
+        SingleFileSnapshotInfo snapshot = storage.getLatestSnapshot();
+        if (snapshot == null || snapshot.getIndex() != index || index == damagedSnapshotIndex) {
+            throw new PeerCallException("The snapshot at index=%d is being replaced".formatted(index));
+        }
+        try {
+            FileInfo file = snapshot.getFile();
+            if (!MD5FileUtil.computeMd5ForFile(file.getPath().toFile()).equals(file.getFileDigest())) {
+                throw new CorruptDataException("The snapshot %s does not match its digest".formatted(file.getPath()));
+            }
+        } catch (IOException e) {
+            if (!Thread.currentThread().isInterrupted()) {
+                damagedSnapshotIndex = index;
+            }
+            throw e;
+        }
+    }
+
+    /** Returns whether the latest snapshot has failed {@link #verifySnapshot}, or its file is missing. */
+    boolean isSnapshotDamaged() throws IOException {
+        SingleFileSnapshotInfo snapshot = storage.getLatestSnapshot();
+        if (snapshot != null && !disk.exists(snapshot.getFile().getPath())) {
+            damagedSnapshotIndex = snapshot.getIndex();
+        }
+        return snapshot != null && snapshot.getIndex() == damagedSnapshotIndex;
     }
 
     /** Ratis calls this after the last chunk of the leader's snapshot, before that replaces the snapshots and the log. */
@@ -114,7 +161,8 @@ final class RatisStateMachine extends BaseStateMachine {
 
     /**
      * Ratis calls this on the thread that applies entries, after each batch of them until it returns an index. It waits
-     * for the file only after {@code maxSnapshotLagEntries} further entries, which bounds the length of the log.
+     * for the file only after {@code maxSnapshotLagEntries} further entries, which bounds the length of the log, or
+     * if the file replaces a damaged one.
      */
     @Override
     public long takeSnapshot() throws IOException {
@@ -124,7 +172,9 @@ final class RatisStateMachine extends BaseStateMachine {
             snapshot = startSnapshot(position, delegate.captureSnapshot());
             pendingSnapshot = snapshot;
         }
-        if (!snapshot.isDone() && position.getIndex() - snapshot.getIndex() < maxSnapshotLagEntries) {
+        if (!snapshot.isDone()
+                && position.getIndex() - snapshot.getIndex() < maxSnapshotLagEntries
+                && !isSnapshotDamaged()) {
             return RaftLog.INVALID_LOG_INDEX;
         }
         try {

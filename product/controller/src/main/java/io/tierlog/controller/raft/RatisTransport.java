@@ -12,6 +12,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto.AppendResult;
@@ -44,6 +45,22 @@ final class RatisTransport implements RaftServerRpc {
     /** Ratis logs every failed snapshot call and every tenth failed append, so each is retried for this long. */
     private static final Duration RETRY_PERIOD = Duration.ofSeconds(3);
 
+    /** The member that this transport belongs to. */
+    interface Owner {
+        /** Answers a vote request that the gate allows. */
+        RequestVoteReplyProto castVote(RequestVoteRequestProto request) throws IOException;
+
+        /** Returns whether the member must not ask for votes. */
+        boolean isAbstaining();
+
+        /** See {@link MemberReport#isBeingAdded}. */
+        boolean isBeingAdded();
+
+        /** Throws if the snapshot at {@code index} must not be sent. */
+        void verifySnapshot(long index) throws IOException;
+    }
+
+    private final Owner owner;
     private final QuorumMember self;
     private final Map<Integer, Endpoint> configuredAddresses;
     private final PeerClient client;
@@ -54,12 +71,19 @@ final class RatisTransport implements RaftServerRpc {
     /** Per follower: the leader term, and the highest index that the follower has acknowledged in it. */
     private final Map<String, MetadataPosition> acknowledgedPositions = new ConcurrentHashMap<>();
 
+    /** Per follower: the monotonic time of its last reply to an append or a snapshot chunk. */
+    private final Map<String, Long> replyTimesNanos = new ConcurrentHashMap<>();
+
+    private final AtomicLong leaderCommitIndex = new AtomicLong(-1);
+
     RatisTransport(
+            Owner owner,
             QuorumMember self,
             Map<Integer, Endpoint> configuredAddresses,
             PeerClient client,
             VoteGate gate,
             Supplier<String> lineageSupplier) {
+        this.owner = owner;
         this.self = self;
         this.configuredAddresses = configuredAddresses;
         this.client = client;
@@ -84,20 +108,29 @@ final class RatisTransport implements RaftServerRpc {
         MessageLite reply = switch (call.method()) {
             case REQUEST_VOTE -> {
                 RequestVoteRequestProto request = RequestVoteRequestProto.parseFrom(call.request());
-                yield isVoteAllowed(request) ? server.requestVote(request) : createVoteRejection(request);
+                yield isVoteAllowed(request) ? owner.castVote(request) : createVoteRejection(request);
             }
             case APPEND_ENTRIES -> {
                 AppendEntriesRequestProto request = AppendEntriesRequestProto.parseFrom(call.request());
-                yield request.getLeaderTerm() >= gate.getTermBound()
-                        ? server.appendEntries(correctInitializingFlag(request, isVoter))
-                        : createAppendRejection(request, gate.getTermBound());
+                request.getCommitInfosList()
+                        .forEach(info -> leaderCommitIndex.accumulateAndGet(info.getCommitIndex(), Math::max));
+                if (request.getLeaderTerm() < gate.getTermBound()) {
+                    yield createAppendRejection(request, gate.getTermBound());
+                }
+                AppendEntriesReplyProto result = server.appendEntries(correctInitializingFlag(request, isVoter));
+                // The report that raised the bound meanwhile may lack these entries.
+                yield request.getLeaderTerm() < gate.getTermBound()
+                        ? createAppendRejection(request, gate.getTermBound())
+                        : result;
             }
             case INSTALL_SNAPSHOT -> {
                 InstallSnapshotRequestProto request = InstallSnapshotRequestProto.parseFrom(call.request());
+                leaderCommitIndex.accumulateAndGet(
+                        request.getSnapshotChunk().getTermIndex().getIndex(), Math::max);
                 yield request.getLeaderTerm() >= gate.getTermBound()
                         ? server.installSnapshot(request)
                         : InstallSnapshotReplyProto.newBuilder()
-                                .setServerReply(createFailureHeader(request.getServerRequest()))
+                                .setServerReply(createReplyHeader(request.getServerRequest(), false))
                                 .setResult(InstallSnapshotResult.NOT_LEADER)
                                 .setTerm(gate.getTermBound())
                                 .build();
@@ -108,15 +141,29 @@ final class RatisTransport implements RaftServerRpc {
         return new RaftReply(reply.toByteArray());
     }
 
+    /** Returns the highest index that a leader has reported as committed. */
+    long getLeaderCommitIndex() {
+        return leaderCommitIndex.get();
+    }
+
+    /** Returns the time since the last reply of the follower {@code peerId}, counted from {@code startNanos} at the earliest. */
+    Duration measureSilence(String peerId, long startNanos) {
+        long nowNanos = System.nanoTime();
+        return Duration.ofNanos(
+                Math.min(nowNanos - startNanos, nowNanos - replyTimesNanos.getOrDefault(peerId, startNanos)));
+    }
+
     @Override
     public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
         requireOpenGate();
-        if (!isVoteAllowed(request)) {
+        if (!isVoteAllowed(request) || owner.isAbstaining()) {
             // The rejection also makes this candidate adopt the highest reported term.
             return createVoteRejection(request);
         }
-        return RequestVoteReplyProto.parseFrom(
+        RequestVoteReplyProto reply = RequestVoteReplyProto.parseFrom(
                 callPeer(RaftMethod.REQUEST_VOTE, request.getServerRequest(), request, CALL_TIMEOUT));
+        // A leader that lacks this member's addition takes it for a removed one. The supervisor makes it join again.
+        return owner.isBeingAdded() ? reply.toBuilder().setShouldShutdown(false).build() : reply;
     }
 
     @Override
@@ -144,6 +191,15 @@ final class RatisTransport implements RaftServerRpc {
 
     @Override
     public InstallSnapshotReplyProto installSnapshot(InstallSnapshotRequestProto request) throws IOException {
+        if (request.getSnapshotChunk().getRequestIndex() == 0) {
+            try {
+                owner.verifySnapshot(request.getSnapshotChunk().getTermIndex().getIndex());
+            } catch (IOException e) {
+                // Ratis repeats a failed installation without a delay.
+                Delays.sleepBeforeRetry(RETRY_DELAY);
+                throw e;
+            }
+        }
         return InstallSnapshotReplyProto.parseFrom(callPeerWithRetries(
                 RaftMethod.INSTALL_SNAPSHOT, request.getServerRequest(), request, SNAPSHOT_CHUNK_TIMEOUT));
     }
@@ -206,33 +262,36 @@ final class RatisTransport implements RaftServerRpc {
     private boolean isVoteAllowed(RequestVoteRequestProto request) {
         // A pre-vote carries the term before the one in which the election would be held.
         long electionTerm = request.getCandidateTerm() + (request.getPreVote() ? 1 : 0);
-        return gate.allowsVote(
-                electionTerm,
-                request.hasCandidateLastEntry()
-                        ? new MetadataPosition(
-                                request.getCandidateLastEntry().getTerm(),
-                                request.getCandidateLastEntry().getIndex())
-                        : MetadataPosition.NONE);
+        return gate.allowsVote(electionTerm, getCandidateLastEntry(request));
+    }
+
+    static MetadataPosition getCandidateLastEntry(RequestVoteRequestProto request) {
+        return request.hasCandidateLastEntry()
+                ? new MetadataPosition(
+                        request.getCandidateLastEntry().getTerm(),
+                        request.getCandidateLastEntry().getIndex())
+                : MetadataPosition.NONE;
     }
 
     private RequestVoteReplyProto createVoteRejection(RequestVoteRequestProto request) {
         return RequestVoteReplyProto.newBuilder()
-                .setServerReply(createFailureHeader(request.getServerRequest()))
+                .setServerReply(createReplyHeader(request.getServerRequest(), false))
                 .setTerm(gate.getTermBound())
                 .build();
     }
 
     private static AppendEntriesReplyProto createAppendRejection(AppendEntriesRequestProto request, long term) {
         return AppendEntriesReplyProto.newBuilder()
-                .setServerReply(createFailureHeader(request.getServerRequest()))
+                .setServerReply(createReplyHeader(request.getServerRequest(), false))
                 .setResult(AppendResult.NOT_LEADER)
                 .setTerm(term)
                 .setFollowerCommit(-1)
                 .build();
     }
 
-    private static RaftRpcReplyProto createFailureHeader(RaftRpcRequestProto request) {
+    static RaftRpcReplyProto createReplyHeader(RaftRpcRequestProto request, boolean success) {
         return RaftRpcReplyProto.newBuilder()
+                .setSuccess(success)
                 .setRequestorId(request.getRequestorId())
                 .setReplyId(request.getReplyId())
                 .setRaftGroupId(request.getRaftGroupId())
@@ -245,7 +304,9 @@ final class RatisTransport implements RaftServerRpc {
         long startNanos = System.nanoTime();
         while (true) {
             try {
-                return callPeer(method, header, request, timeout);
+                byte[] reply = callPeer(method, header, request, timeout);
+                replyTimesNanos.put(header.getReplyId().toStringUtf8(), System.nanoTime());
+                return reply;
             } catch (PeerCallException e) {
                 if (System.nanoTime() - startNanos > RETRY_PERIOD.toNanos()) {
                     throw e;

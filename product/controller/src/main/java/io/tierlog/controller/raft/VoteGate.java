@@ -35,6 +35,35 @@ final class VoteGate {
                 && intersectsEveryMajority(newest.previousMembers(), ownReport.nodeId(), otherReports);
     }
 
+    /**
+     * Returns whether a voter that has not reported may be a leader. That leader still counts this controller's forgotten
+     * acknowledgements, and could commit an entry that no report has.
+     */
+    static boolean mayHaveUnreportedLeader(MemberReport ownReport, List<MemberReport> otherReports) {
+        long highestTerm = findHighestTerm(otherReports);
+        return otherReports.stream()
+                        .noneMatch(report -> report.role() == MemberReport.Role.LEADER && report.term() == highestTerm)
+                && findNewestReport(ownReport, otherReports).getVoters().stream()
+                        .map(QuorumMember::getNodeId)
+                        .anyMatch(nodeId -> nodeId != ownReport.nodeId()
+                                && otherReports.stream().noneMatch(report -> report.nodeId() == nodeId));
+    }
+
+    /**
+     * Returns whether a controller that needs no other vote may elect itself. No entry commits without it, so a committed
+     * entry or a term that it lacks proves that its disk is an old copy.
+     */
+    static boolean allowsSelfElection(MemberReport ownReport, List<MemberReport> otherReports) {
+        return otherReports.stream()
+                .allMatch(report -> report.role() != MemberReport.Role.LEADER
+                        && report.commitIndex() <= ownReport.lastEntry().index()
+                        && report.lastEntry().term() <= ownReport.term());
+    }
+
+    static long findHighestTerm(List<MemberReport> reports) {
+        return reports.stream().mapToLong(MemberReport::term).max().orElse(0);
+    }
+
     private static boolean intersectsEveryMajority(
             List<QuorumMember> voters, int ownNodeId, List<MemberReport> reports) {
         List<Integer> unreportedIds = voters.stream()
@@ -56,12 +85,16 @@ final class VoteGate {
                 .orElse(MetadataPosition.NONE);
         if (!open) {
             open = true;
-            termBound =
-                    otherReports.stream().mapToLong(MemberReport::term).max().orElse(0);
+            raiseTermBound(findHighestTerm(otherReports));
             logBound = newestEntry;
         } else if (!isRecentEnough(newestEntry)) {
             logBound = newestEntry;
         }
+    }
+
+    /** Makes this controller refuse the leaders of all terms below {@code term}. */
+    synchronized void raiseTermBound(long term) {
+        termBound = Math.max(termBound, term);
     }
 
     /** Removes the log bound once the local log has reached it; from then on Raft's own comparison is sufficient. */

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tierlog.common.Endpoint;
 import io.tierlog.controller.raft.MemberReport.Role;
+import io.tierlog.runtime.system.FileSystemDisk;
 import io.tierlog.runtime.system.SystemEnvironment;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -42,7 +43,7 @@ abstract class QuorumFixture {
     final SortedMap<Integer, Endpoint> addresses = new TreeMap<>();
     final List<RaftTestNode> nodes = new ArrayList<>();
     final List<String> acknowledgedEntries = new ArrayList<>();
-    private final SystemEnvironment clientSystem = SystemEnvironment.create();
+    final SystemEnvironment clientSystem = SystemEnvironment.create();
     QuorumClient client;
 
     @BeforeEach
@@ -59,6 +60,7 @@ abstract class QuorumFixture {
     @AfterEach
     void stopNodes() throws IOException {
         nodes.forEach(RaftTestNode::releaseCalls);
+        nodes.forEach(node -> node.applyPermission.complete(null));
         for (RaftTestNode node : nodes) {
             node.stop();
         }
@@ -67,12 +69,16 @@ abstract class QuorumFixture {
     }
 
     RaftTestNode createNode(int nodeId, SortedMap<Integer, Endpoint> raftAddresses) {
+        return createNode(nodeId, raftAddresses, ELECTION_TIMEOUT);
+    }
+
+    RaftTestNode createNode(int nodeId, SortedMap<Integer, Endpoint> raftAddresses, Duration electionTimeout) {
         return new RaftTestNode(new RaftConfig(
                 nodeId,
                 directory.resolve("node-" + nodeId),
                 raftAddresses.get(nodeId),
                 raftAddresses,
-                ELECTION_TIMEOUT,
+                electionTimeout,
                 64,
                 1024));
     }
@@ -83,6 +89,36 @@ abstract class QuorumFixture {
         }
         startNodes();
         waitUntilAllNodesVote();
+    }
+
+    /** Starts the first node as the only member of a restored quorum. */
+    RaftTestNode startRestoredNode() throws Exception {
+        RaftTestNode node = formatRestoredNode();
+        node.start();
+        appendEntries(3);
+        return node;
+    }
+
+    RaftTestNode formatRestoredNode() throws IOException {
+        RaftTestNode node = nodes.getFirst();
+        RatisConsensusLog.formatSoleMember(
+                new FileSystemDisk(), node.config, "restored".getBytes(StandardCharsets.UTF_8));
+        acknowledgedEntries.add("restored");
+        return node;
+    }
+
+    /** Appends an entry at each check, as the cluster clock does, so that the leader is never idle. */
+    void waitUnderLoad(BooleanSupplier condition) throws InterruptedException {
+        waitUntil(() -> {
+            nodes.stream()
+                    .filter(RaftTestNode::isLeader)
+                    .map(RaftTestNode::getLog)
+                    .forEach(
+                            log -> log.appendEntry(acknowledgedEntries.getLast().getBytes(StandardCharsets.UTF_8))
+                                    .exceptionally(_ -> false)
+                                    .join());
+            return condition.getAsBoolean();
+        });
     }
 
     void startNodes() throws IOException {
@@ -122,15 +158,17 @@ abstract class QuorumFixture {
     }
 
     void waitUntilAllNodesVote() throws InterruptedException {
-        waitUntil(() -> {
-            List<MemberReport> reports =
-                    nodes.stream().map(node -> node.getLog().createReport()).toList();
-            return nodes.stream().anyMatch(RaftTestNode::isLeader)
-                    && reports.stream()
-                            .allMatch(report -> (report.role() == Role.LEADER || report.role() == Role.FOLLOWER)
-                                    && report.previousMembers().isEmpty()
-                                    && reports.stream().allMatch(other -> report.hasVoter(other.peerId())));
-        });
+        waitUntil(this::doAllNodesVote);
+    }
+
+    boolean doAllNodesVote() {
+        List<MemberReport> reports =
+                nodes.stream().map(node -> node.getLog().createReport()).toList();
+        return nodes.stream().anyMatch(RaftTestNode::isLeader)
+                && reports.stream()
+                        .allMatch(report -> (report.role() == Role.LEADER || report.role() == Role.FOLLOWER)
+                                && report.previousMembers().isEmpty()
+                                && reports.stream().allMatch(other -> report.hasVoter(other.peerId())));
     }
 
     /** An append that was repeated after an unknown outcome may appear twice. */

@@ -1,21 +1,30 @@
 package io.tierlog.controller.raft;
 
+import io.tierlog.common.io.Disk;
+import io.tierlog.common.io.NodeEnvironment;
 import io.tierlog.controller.consensus.ConsensusLog;
 import io.tierlog.metadata.MetadataPosition;
 import io.tierlog.runtime.system.FileSystemDisk;
 import io.tierlog.runtime.system.SystemEnvironment;
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Proxy;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.ratis.util.FileUtils;
 
@@ -29,7 +38,7 @@ final class RaftTestNode implements ConsensusLog.StateMachine {
     /** Delays every Raft call and report of this node, since each of them reads the lineage. */
     volatile Duration callDelay = Duration.ZERO;
 
-    /** Selects, by the name of a {@link RatisTransport} method, the outgoing calls that wait for {@link #releaseCalls}. */
+    /** Selects, by the name of a {@link RatisTransport} method, the calls that wait for {@link #releaseCalls}. */
     volatile Predicate<String> holdCondition = _ -> false;
 
     volatile boolean hasHeldCall;
@@ -38,7 +47,12 @@ final class RaftTestNode implements ConsensusLog.StateMachine {
     /** The encoding of a snapshot waits for this. */
     volatile CompletableFuture<Void> snapshotPermission = CompletableFuture.completedFuture(null);
 
-    private final CompletableFuture<Void> callPermission = new CompletableFuture<>();
+    /** The application of an entry waits for this. */
+    volatile CompletableFuture<Void> applyPermission = CompletableFuture.completedFuture(null);
+
+    /** Runs before each of this node's Raft calls, incoming or outgoing, and before it changes or syncs a directory. */
+    volatile Runnable stepListener = () -> {};
+
     private volatile long leaderTerm = ConsensusLog.NOT_LEADER;
     private SystemEnvironment system;
     private RatisConsensusLog log;
@@ -52,13 +66,40 @@ final class RaftTestNode implements ConsensusLog.StateMachine {
     }
 
     void start() throws IOException {
+        entries.clear();
         system = SystemEnvironment.create(fatalErrors::add);
-        log = new RatisConsensusLog(system.getEnvironment(), config);
+        NodeEnvironment environment = system.getEnvironment();
+        Disk observedDisk = (Disk) Proxy.newProxyInstance(
+                Disk.class.getClassLoader(), new Class<?>[] {Disk.class}, (proxy, method, arguments) -> {
+                    if (method.isDefault()) {
+                        return InvocationHandler.invokeDefault(proxy, method, arguments);
+                    }
+                    if (Set.of("rename", "delete", "syncDirectory", "createDirectories")
+                            .contains(method.getName())) {
+                        stepListener.run();
+                    }
+                    try {
+                        return method.invoke(environment.disk(), arguments);
+                    } catch (InvocationTargetException e) {
+                        throw e.getCause();
+                    }
+                });
+        log = new RatisConsensusLog(
+                new NodeEnvironment(
+                        environment.clock(),
+                        environment.random(),
+                        environment.threads(),
+                        observedDisk,
+                        environment.network(),
+                        environment.allocator(),
+                        environment.metrics(),
+                        environment.fatalErrorHandler()),
+                config);
         log.start(this);
     }
 
     void releaseCalls() {
-        callPermission.complete(null);
+        holdCondition = _ -> false;
     }
 
     void stop() throws IOException {
@@ -86,6 +127,24 @@ final class RaftTestNode implements ConsensusLog.StateMachine {
         copyTree(config.dataDirectory(), target);
     }
 
+    /** Repeats the copy until no other thread of this node has added, renamed or resized a file during it. */
+    void copyRunningDiskTo(Path target) {
+        for (int attempt = 1; ; attempt++) {
+            try {
+                FileUtils.deleteFully(target);
+                Files.createDirectories(config.dataDirectory());
+                copyDiskTo(target);
+                if (listFileSizes(target).equals(listFileSizes(config.dataDirectory()))) {
+                    return;
+                }
+            } catch (IOException | UncheckedIOException e) {
+                if (attempt > 1000) {
+                    throw new AssertionError("Cannot copy " + config.dataDirectory(), e);
+                }
+            }
+        }
+    }
+
     void restoreDiskFrom(Path source) throws IOException {
         eraseDisk();
         copyTree(source, config.dataDirectory());
@@ -93,6 +152,7 @@ final class RaftTestNode implements ConsensusLog.StateMachine {
 
     @Override
     public boolean applyEntry(MetadataPosition position, byte[] entry) {
+        applyPermission.join();
         return entries.add(new String(entry, StandardCharsets.UTF_8));
     }
 
@@ -117,13 +177,17 @@ final class RaftTestNode implements ConsensusLog.StateMachine {
     @Override
     public String getLineage() {
         LockSupport.parkNanos(callDelay.toNanos());
-        if (!callPermission.isDone()
-                && StackWalker.getInstance()
-                        .walk(frames ->
-                                frames.anyMatch(frame -> frame.getClassName().equals(RatisTransport.class.getName())
-                                        && holdCondition.test(frame.getMethodName())))) {
+        List<String> transportMethods = StackWalker.getInstance()
+                .walk(frames -> frames.filter(frame -> frame.getClassName().equals(RatisTransport.class.getName()))
+                        .map(StackWalker.StackFrame::getMethodName)
+                        .toList());
+        if (!transportMethods.isEmpty()) {
+            stepListener.run();
+        }
+        while (transportMethods.stream().anyMatch(holdCondition)
+                && !Thread.currentThread().isInterrupted()) {
             hasHeldCall = true;
-            callPermission.join();
+            LockSupport.parkNanos(Duration.ofMillis(10).toNanos());
         }
         return lineage;
     }
@@ -131,6 +195,14 @@ final class RaftTestNode implements ConsensusLog.StateMachine {
     @Override
     public void onLeadershipChanged(long term) {
         leaderTerm = term;
+    }
+
+    private static Map<Path, Long> listFileSizes(Path root) throws IOException {
+        try (Stream<Path> paths = Files.walk(root)) {
+            return paths.filter(Files::isRegularFile)
+                    .collect(Collectors.toMap(
+                            root::relativize, path -> path.toFile().length()));
+        }
     }
 
     private static void copyTree(Path source, Path target) throws IOException {

@@ -48,7 +48,7 @@ class RatisTransportTest {
                 });
         VoteGate gate = new VoteGate();
         gate.applyReports(List.of());
-        new RatisTransport(SELF, Map.of(), null, gate, () -> "")
+        new RatisTransport(null, SELF, Map.of(), null, gate, () -> "")
                 .handleCall(
                         new PeerMessage.RaftCall(
                                 PeerMessage.RaftMethod.APPEND_ENTRIES,

@@ -157,7 +157,7 @@ final class HealthCheck {
             problems.add(
                     new Problem(
                             name + " is in no quorum: " + controller.problem(),
-                            "Start the other controllers, and run 'tierlog controller list'. If one is lost for good, see docs/controllers.md."));
+                            "Start the other controllers, and run 'tierlog controller list'. If all run and this lasts, check this controller's disk and network, and restart it. If one is lost for good, see docs/controllers.md."));
         } else if (controller.problem() != null) {
             problems.add(
                     new Problem(
