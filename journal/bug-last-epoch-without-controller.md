@@ -9,6 +9,6 @@
 **Fix.** A coordinator with transactional ids requests a block when it loads. If it still has no id, it decides the transaction anyway, and fences the producer with the one epoch that
 is left. Only the response, which carries the next identity, waits for a controller.
 
-**Test.** `EpochExhaustionTest`.
+**Test.** `EpochExhaustionTest`. The tester's script raised the epoch on 50 connections at once, which the order of connections now refuses; a copy uses one.
 
 **Cost.** One block of producer ids for each load of such a partition.

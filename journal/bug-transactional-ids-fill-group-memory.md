@@ -16,5 +16,5 @@
 
 **Test.** `CoordinatorMemoryTest`: `expiresOldestSingleUseIdsBeforeTheyFillBudget` and `leavesCapacityForNewGroupsWhenReusedIdsReachTheirLimit`.
 
-**Cost.** A producer whose id has expired early gets `INVALID_PRODUCER_ID_MAPPING`, as after 7 days. So does a Flink job that repeats a
-completed commit from a checkpoint of that age. The limit for ids in active use is a half of the budget instead of five eighths.
+**Cost.** A producer whose id has expired early gets `INVALID_PRODUCER_ID_MAPPING`, as after 7 days. A Flink job that repeats a
+completed commit from a checkpoint of that age [gets another error](bug-flink-restore-after-early-expiry.md). The limit for ids in active use is a half of the budget instead of five eighths.

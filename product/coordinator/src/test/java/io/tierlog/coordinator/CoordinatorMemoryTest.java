@@ -160,6 +160,18 @@ class CoordinatorMemoryTest {
                 .isEqualTo(Errors.TRANSACTIONAL_ID_NOT_FOUND);
     }
 
+    /** A Flink job repeats the commits of its checkpoint. It skips one that is fenced, and fails at an unknown id. */
+    @Test
+    void fencesTheRepeatedCommitOfAnIdThatHasExpiredEarly() {
+        FakeProducer stopped = new FakeProducer(broker, "stopped").stageOffset("sink", 1);
+        broker.await(stopped.sendEnd(true));
+        for (int index = 0; index < 3000; index++) {
+            new FakeProducer(broker, "sink-" + index).stageOffset("sink", index).endTransaction(true);
+        }
+
+        assertThat(broker.awaitRefusal(stopped.sendEnd(true))).isEqualTo(Errors.PRODUCER_FENCED);
+    }
+
     @Test
     void leavesCapacityForNewGroupsWhenReusedIdsReachTheirLimit() {
         int idCount = 0;

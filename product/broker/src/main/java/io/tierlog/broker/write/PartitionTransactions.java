@@ -1,5 +1,6 @@
 package io.tierlog.broker.write;
 
+import io.tierlog.common.transaction.ProducerIds;
 import io.netty.buffer.ByteBuf;
 import io.tierlog.broker.partition.ClientEpochs;
 import io.tierlog.broker.partition.ServedPartition;
@@ -84,13 +85,13 @@ public final class PartitionTransactions implements TransactionParticipant.Log {
         return participant.abortTransaction(producer);
     }
 
-    /** Throws if the producer of a batch that is not transactional has an open transaction. */
+    /** Throws if a batch that is not transactional has the producer id of a transactional id, whose state it would change. */
     void checkPlainBatch(ByteBuf batch) {
         long producerId = RecordBatches.getProducerId(batch, batch.readerIndex());
-        if (index.findOpenTransaction(producerId) != null) {
+        if (ProducerIds.isTransactional(producerId) || index.findOpenTransaction(producerId) != null) {
             throw new RequestException(
                     Errors.INVALID_TXN_STATE,
-                    "producerId=%d has an open transaction, but its batch is not transactional".formatted(producerId));
+                    "producerId=%d belongs to a transactional id, but its batch is not transactional".formatted(producerId));
         }
     }
 

@@ -1,5 +1,6 @@
 package io.tierlog.coordinator.transaction;
 
+import io.tierlog.common.transaction.ProducerIds;
 import io.tierlog.common.RequestException;
 import io.tierlog.coordinator.log.StateLog;
 import io.tierlog.coordinator.participant.ProducerIdentity;
@@ -62,6 +63,7 @@ final class ProducerIdPool {
                                 Topic topic =
                                         Objects.requireNonNull(host.getImage().getTopic(Topic.OFFSETS_TOPIC_NAME));
                                 LongStream.range(block.firstId(), block.firstId() + block.count())
+                                        .map(ProducerIds::markTransactional)
                                         .filter(id -> ProducerIdentity.findCoordinatorIndex(id, topic)
                                                 == log.getPartitionId().index())
                                         .forEach(producerIds::add);

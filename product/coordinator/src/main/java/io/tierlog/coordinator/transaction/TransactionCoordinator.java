@@ -1,5 +1,6 @@
 package io.tierlog.coordinator.transaction;
 
+import io.tierlog.common.transaction.ProducerIds;
 import io.tierlog.common.PartitionId;
 import io.tierlog.common.RequestException;
 import io.tierlog.common.io.Clock;
@@ -130,7 +131,7 @@ public final class TransactionCoordinator {
                             .formatted(timeoutMs, config.maxTimeout().toMillis()));
         }
         CompletableFuture<Void> allocation =
-                table.findId(name) == null ? producerIds.awaitId() : CompletableFuture.completedFuture(null);
+                needsProducerId(table.findId(name)) ? producerIds.awaitId() : CompletableFuture.completedFuture(null);
         return allocation.thenCompose(_ -> {
             TransactionalId known = table.findId(name);
             if (known != null) {
@@ -207,6 +208,10 @@ public final class TransactionCoordinator {
                 throw createFencedException(known, producer);
             }
             return confirmState(known, obtainUsableProducer(known));
+        }
+        if (known == null && commit) {
+            // Only a repeated commit can outlive its id. Flink skips this error, but cannot restore after that for an unknown id.
+            throw new RequestException(Errors.PRODUCER_FENCED, "transactionalId=%s has expired".formatted(name));
         }
         TransactionalId id = requireProducer(name, producer);
         if (!id.isOpen() && mayHaveLostRecords(id)) {
@@ -376,8 +381,7 @@ public final class TransactionCoordinator {
             // Participants must resolve these decisions while the loss is still known.
             throw createBusyException(id);
         }
-        // Partitions may have seen later epochs of the old id than a coordinator that has lost its tail.
-        ProducerIdentity next = id.producer.equals(ProducerIdentity.NONE) || mayHaveLostRecords(id)
+        ProducerIdentity next = needsProducerId(id)
                 ? producerIds.takeIdentity()
                 : createNextEpoch(id);
         if (id.isOpen()) {
@@ -393,6 +397,11 @@ public final class TransactionCoordinator {
         id.lostEndOffset = log.getRemoteLog().findLostEndOffset();
         table.writeId(id);
         return id;
+    }
+
+    /** The ids of earlier releases lack the flag. After a lost tail, partitions may have seen later epochs than the coordinator. */
+    private boolean needsProducerId(@Nullable TransactionalId id) {
+        return id == null || !ProducerIds.isTransactional(id.producer.producerId()) || mayHaveLostRecords(id);
     }
 
     /** Throws a retriable error for a limited time, because the Java client can send EndTxn before the transaction's first batch. */

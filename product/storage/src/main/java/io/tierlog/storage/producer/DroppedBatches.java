@@ -1,5 +1,6 @@
 package io.tierlog.storage.producer;
 
+import io.tierlog.common.transaction.ProducerIds;
 import io.netty.buffer.ByteBuf;
 import io.tierlog.common.format.RecordBatches;
 
@@ -32,7 +33,7 @@ record DroppedBatches(long highestProducerId, long maxTimestamp) {
             // No timestamp is known. Sequence 0 is excluded, because every later producer starts with it.
             return true;
         }
-        return RecordBatches.getProducerId(batch, index) <= highestProducerId
+        return ProducerIds.getAllocatedId(RecordBatches.getProducerId(batch, index)) <= highestProducerId
                 && (RecordBatches.hasLogAppendTime(batch, index)
                         || RecordBatches.getMaxTimestamp(batch, index) <= maxTimestamp);
     }

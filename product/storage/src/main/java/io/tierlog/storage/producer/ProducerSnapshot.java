@@ -1,5 +1,6 @@
 package io.tierlog.storage.producer;
 
+import io.tierlog.common.transaction.ProducerIds;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -72,7 +73,7 @@ public final class ProducerSnapshot {
         int placeholderCount = Math.min(laterEntries.length, maxCount - retainedCount);
         DroppedBatches dropped = header.dropped().mergeBounds(retained.dropped());
         for (int index = placeholderCount; index < laterEntries.length; index++) {
-            dropped = dropped.withProducer(entries.getProducerId(laterEntries[index]));
+            dropped = dropped.withProducer(ProducerIds.getAllocatedId(entries.getProducerId(laterEntries[index])));
         }
         ProducerCodec.writeTable(
                 output,

@@ -1,5 +1,6 @@
 package io.tierlog.storage.producer;
 
+import io.tierlog.common.transaction.ProducerIds;
 import io.tierlog.common.format.RecordBatches;
 import java.util.BitSet;
 
@@ -36,7 +37,7 @@ record RetainedEntries(BitSet entries, DroppedBatches dropped) {
                 maxDroppedTimestamp = Math.max(maxDroppedTimestamp, source.getMaxTimestamp(entry));
             }
             if (laterCount == 0 && !fits) {
-                highestDroppedId = Math.max(highestDroppedId, source.getProducerId(entry));
+                highestDroppedId = Math.max(highestDroppedId, ProducerIds.getAllocatedId(source.getProducerId(entry)));
             } else if (laterCount == 0
                     || (fits
                             && laterCount < RETRY_WINDOW

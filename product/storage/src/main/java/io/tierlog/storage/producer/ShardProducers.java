@@ -1,5 +1,6 @@
 package io.tierlog.storage.producer;
 
+import io.tierlog.common.transaction.ProducerIds;
 import io.netty.buffer.ByteBuf;
 import io.tierlog.common.Metrics;
 import io.tierlog.common.PartitionId;
@@ -112,7 +113,8 @@ public final class ShardProducers {
         }
         ProducerTable table = owner.getProducers();
         DroppedBatches dropped = table.getDroppedBatches();
-        boolean mayHaveLostState = producerId < firstTrackedId || producerId <= dropped.highestProducerId();
+        long allocatedId = ProducerIds.getAllocatedId(producerId);
+        boolean mayHaveLostState = allocatedId < firstTrackedId || allocatedId <= dropped.highestProducerId();
         if (!mayHaveLostState || table.containsProducer(producerId)) {
             return checkKnownSequence(owner, batch, index);
         }

@@ -1,5 +1,6 @@
 package io.tierlog.systemtests.protocol;
 
+import org.apache.kafka.clients.producer.ProducerRecord;
 import static io.tierlog.systemtests.protocol.RawTopic.createBatch;
 import static io.tierlog.systemtests.protocol.RawTopic.createRecords;
 import static io.tierlog.systemtests.protocol.RawTopic.getResult;
@@ -77,6 +78,22 @@ class DataProtocolTest {
     void createTopic() throws Exception {
         topic = RawTopic.create(clients, PARTITION_COUNT, Map.of());
         leader = connect(1);
+    }
+
+    @Test
+    void refusesPlainBatchWithIdOfTransactionalProducer() throws Exception {
+        try (var producer = clients.createProducer(Map.of("transactional.id", "billing"))) {
+            producer.initTransactions();
+            long producerId = clients.getAdmin().describeTransactions(List.of("billing")).description("billing").get().producerId();
+            MemoryRecords batch = MemoryRecords.withIdempotentRecords(
+                    Compression.NONE, producerId, Short.MAX_VALUE, 0, RawTopic.createRecords("foreign"));
+            assertThat(Errors.forCode(getResult(leader.call(topic.createProduce(0, batch), 13)).errorCode()))
+                    .isEqualTo(Errors.INVALID_TXN_STATE);
+
+            producer.beginTransaction();
+            assertThat(producer.send(new ProducerRecord<>(topic.name(), 0, null, "own")).get().offset()).isZero();
+            producer.commitTransaction();
+        }
     }
 
     @Test
