@@ -8,6 +8,7 @@ import io.tierlog.broker.transaction.TransactionRouter;
 import io.tierlog.broker.write.AppendQueue;
 import io.tierlog.common.PartitionId;
 import io.tierlog.common.RequestException;
+import io.tierlog.common.io.ClusterTimeEstimator;
 import io.tierlog.common.io.EventLoop;
 import io.tierlog.common.io.NodeEnvironment;
 import io.tierlog.common.io.Slices;
@@ -53,6 +54,7 @@ final class Shard implements PartitionLookup {
     private final EventLoop loop;
     private final ControllerClient controller;
     private final LogStore logStore;
+    private final ClusterTimeEstimator timeEstimator;
     private final ShardTiering tiering;
     private final ShardTailAccess tail;
     private final ShardReplication replication;
@@ -88,6 +90,7 @@ final class Shard implements PartitionLookup {
         this.shardCount = config.shardCount();
         this.brokerId = config.brokerId();
         this.environment = environment;
+        this.timeEstimator = new ClusterTimeEstimator(environment.clock());
         this.loop = loop;
         this.logStore = logStore;
         this.tiering = tiering;
@@ -318,6 +321,7 @@ final class Shard implements PartitionLookup {
 
     private void scheduleTick() {
         loop.schedule(TickQueue.TICK_INTERVAL, () -> {
+            logStore.setEstimatedTimeMs(timeEstimator.estimateTimeMs(getImage().clusterTimeMs()));
             replication.onTick();
             appendQueue.onTick();
             reads.onTick();

@@ -36,6 +36,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.apache.kafka.common.protocol.Errors;
@@ -96,6 +97,7 @@ final class LoadedPartition {
         metrics.addBudget(budget);
         MemberIds memberIds = new MemberIds(environment::generateId);
         Supplier<MetadataImage> imageSupplier = shard::getImage;
+        LongSupplier timeSupplier = shard::estimateClusterTimeMs;
         Consumer<GroupRecord> recordWriter = writer::writeRecord;
         this.table = new GroupTable(
                 groupConfig,
@@ -103,7 +105,7 @@ final class LoadedPartition {
                 imageSupplier,
                 recordWriter,
                 groupId -> new ClassicGroup(
-                        groupConfig, budget, deadlines, memberIds, imageSupplier, recordWriter, groupId),
+                        groupConfig, budget, deadlines, memberIds, timeSupplier, recordWriter, groupId),
                 groupId -> new ConsumerGroup(
                         groupConfig,
                         budget,
@@ -112,17 +114,26 @@ final class LoadedPartition {
                         patternWorker,
                         memberIds,
                         imageSupplier,
+                        timeSupplier,
                         recordWriter,
                         groupId));
         StateLog log = new StateLog(channel, writer, confirmer);
         TransactionTable transactionalIds = new TransactionTable(log, budget, clock);
-        this.stagedOffsets = new StagedOffsets(table, log, budget, imageSupplier, this::getTransactionNumber);
+        this.stagedOffsets =
+                new StagedOffsets(table, log, budget, imageSupplier, timeSupplier, this::getTransactionNumber);
         this.commitConnections =
                 new CommitConnections(clock, budget, config.maxBrokerStateBytes() / COMMIT_CONNECTIONS_BUDGET_DIVISOR);
         this.groups = new LoadedGroups(
                 table,
                 new OffsetRequests(
-                        table, stagedOffsets, commitConnections, groupConfig, budget, imageSupplier, recordWriter),
+                        table,
+                        stagedOffsets,
+                        commitConnections,
+                        groupConfig,
+                        budget,
+                        imageSupplier,
+                        timeSupplier,
+                        recordWriter),
                 transactionalIds,
                 new TransactionCoordinator(
                         environment,

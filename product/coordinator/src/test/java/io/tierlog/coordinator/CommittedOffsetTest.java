@@ -186,6 +186,17 @@ class CommittedOffsetTest {
     }
 
     @Test
+    void keepsACommitThatWasWrittenAfterALongTimeWithoutMetadata() {
+        broker.imageAgeMs = Duration.ofDays(400).toMillis();
+        broker.await(broker.commitOffset("isolated", 1));
+        broker.imageAgeMs = 0;
+
+        broker.advanceClusterTime(Duration.ofDays(401));
+
+        assertThat(broker.await(broker.fetchOffset("isolated"))).isEqualTo(1);
+    }
+
+    @Test
     void givesRecreatedTopicNoOffsets() {
         broker.await(broker.commitOffset("billing", 5));
         broker.deleteTopic(FakeBroker.TOPIC);

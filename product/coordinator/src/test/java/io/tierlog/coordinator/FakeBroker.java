@@ -67,6 +67,9 @@ final class FakeBroker implements CoordinatorHost {
     final Set<PartitionId> markerPartitionIds = new HashSet<>();
     int confirmationCount;
 
+    /** How far the cluster time of the image is behind. */
+    long imageAgeMs;
+
     /** The connection of the next requests; if null, each has a new one. */
     Long fixedConnectionNanos;
 
@@ -274,6 +277,11 @@ final class FakeBroker implements CoordinatorHost {
     @Override
     public EventLoop getEventLoop() {
         return loop;
+    }
+
+    @Override
+    public long estimateClusterTimeMs() {
+        return clusterTimeMs + imageAgeMs;
     }
 
     @Override

@@ -39,6 +39,9 @@ public interface LogStore {
     /** Sets the cluster time, by which idle producers expire. */
     void setClusterTimeMs(long clusterTimeMs);
 
+    /** Sets the time that new batches get in the producer state, if it is above the cluster time. */
+    void setEstimatedTimeMs(long timeMs);
+
     /**
      * Sets the lowest producer id that cannot have written to a deleted topic. A producer below it may continue its sequence in a
      * log that has no state for it.

@@ -7,6 +7,8 @@ import io.tierlog.broker.admin.ListedOffset;
 import io.tierlog.broker.fetch.ReadSession;
 import io.tierlog.broker.write.AppendCallback;
 import io.tierlog.common.RequestException;
+import io.tierlog.common.io.Clock;
+import io.tierlog.common.io.ClusterTimeEstimator;
 import io.tierlog.common.io.EventLoop;
 import io.tierlog.common.io.NodeEnvironment;
 import io.tierlog.coordinator.CoordinatorConfig;
@@ -36,8 +38,10 @@ public final class OffsetsTopicAccess implements CoordinatorHost {
 
     private final LogService logService;
     private final ControllerClient controller;
+    private final ClusterTimeEstimator timeEstimator;
 
-    private OffsetsTopicAccess(LogService logService, ControllerClient controller) {
+    private OffsetsTopicAccess(LogService logService, ControllerClient controller, Clock clock) {
+        this.timeEstimator = new ClusterTimeEstimator(clock);
         this.controller = controller;
         this.logService = logService;
     }
@@ -54,7 +58,7 @@ public final class OffsetsTopicAccess implements CoordinatorHost {
                 config,
                 brokerId,
                 logServices.stream()
-                        .map(logService -> new OffsetsTopicAccess(logService, controller))
+                        .map(logService -> new OffsetsTopicAccess(logService, controller, environment.clock()))
                         .toList());
         logServices.getFirst().setTransactionService(coordinator.getTransactions());
         return coordinator;
@@ -66,13 +70,21 @@ public final class OffsetsTopicAccess implements CoordinatorHost {
     }
 
     @Override
+    public long estimateClusterTimeMs() {
+        return timeEstimator.estimateTimeMs(getImage().clusterTimeMs());
+    }
+
+    @Override
     public MetadataImage getImage() {
         return logService.getImage();
     }
 
     @Override
     public void addImageListener(Runnable listener) {
-        logService.addImageListener(_ -> listener.run());
+        logService.addImageListener(_ -> {
+            timeEstimator.estimateTimeMs(getImage().clusterTimeMs());
+            listener.run();
+        });
     }
 
     @Override

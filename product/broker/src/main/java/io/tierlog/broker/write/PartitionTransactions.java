@@ -1,6 +1,5 @@
 package io.tierlog.broker.write;
 
-import io.tierlog.common.transaction.ProducerIds;
 import io.netty.buffer.ByteBuf;
 import io.tierlog.broker.partition.ClientEpochs;
 import io.tierlog.broker.partition.ServedPartition;
@@ -10,6 +9,7 @@ import io.tierlog.common.format.RecordBatches;
 import io.tierlog.common.io.Clock;
 import io.tierlog.common.io.EventLoop;
 import io.tierlog.common.transaction.OpenTransaction;
+import io.tierlog.common.transaction.ProducerIds;
 import io.tierlog.common.transaction.TransactionMarkers;
 import io.tierlog.coordinator.participant.FirstWrite;
 import io.tierlog.coordinator.participant.Loss;
@@ -91,7 +91,8 @@ public final class PartitionTransactions implements TransactionParticipant.Log {
         if (ProducerIds.isTransactional(producerId) || index.findOpenTransaction(producerId) != null) {
             throw new RequestException(
                     Errors.INVALID_TXN_STATE,
-                    "producerId=%d belongs to a transactional id, but its batch is not transactional".formatted(producerId));
+                    "producerId=%d belongs to a transactional id, but its batch is not transactional"
+                            .formatted(producerId));
         }
     }
 

@@ -10,7 +10,6 @@ import io.tierlog.coordinator.membership.MemberIds;
 import io.tierlog.coordinator.membership.Membership;
 import io.tierlog.coordinator.membership.RequestOrigin;
 import io.tierlog.coordinator.membership.StateBudget;
-import io.tierlog.metadata.MetadataImage;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -21,7 +20,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
+import java.util.function.LongSupplier;
 import org.apache.kafka.clients.consumer.internals.ConsumerProtocol;
 import org.apache.kafka.common.GroupState;
 import org.apache.kafka.common.GroupType;
@@ -52,7 +51,7 @@ public final class ClassicGroup implements Membership {
             StateBudget budget,
             Deadlines deadlines,
             MemberIds memberIds,
-            Supplier<MetadataImage> imageSupplier,
+            LongSupplier timeSupplier,
             Consumer<GroupRecord> recordWriter,
             String groupId) {
         this.config = config;
@@ -60,7 +59,7 @@ public final class ClassicGroup implements Membership {
         this.memberIds = memberIds;
         this.groupId = groupId;
         this.members = new ClassicMembers(config, budget, deadlines, memberIds, recordWriter, groupId);
-        this.rebalancer = new Rebalancer(config, deadlines, imageSupplier, recordWriter, groupId, members);
+        this.rebalancer = new Rebalancer(config, deadlines, timeSupplier, recordWriter, groupId, members);
     }
 
     public CompletableFuture<JoinGroupResponseData> joinGroup(RequestOrigin origin, JoinGroupRequestData request) {

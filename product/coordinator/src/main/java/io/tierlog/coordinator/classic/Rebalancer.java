@@ -4,12 +4,11 @@ import io.tierlog.coordinator.log.GroupRecord;
 import io.tierlog.coordinator.membership.Deadline;
 import io.tierlog.coordinator.membership.Deadlines;
 import io.tierlog.coordinator.membership.GroupConfig;
-import io.tierlog.metadata.MetadataImage;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
+import java.util.function.LongSupplier;
 import org.apache.kafka.common.GroupState;
 import org.apache.kafka.common.message.JoinGroupResponseData;
 import org.apache.kafka.common.message.JoinGroupResponseData.JoinGroupResponseMember;
@@ -26,7 +25,7 @@ final class Rebalancer {
     private static final Logger LOG = LoggerFactory.getLogger(Rebalancer.class);
 
     private final GroupConfig config;
-    private final Supplier<MetadataImage> imageSupplier;
+    private final LongSupplier timeSupplier;
     private final Consumer<GroupRecord> recordWriter;
     private final String groupId;
     private final ClassicMembers members;
@@ -43,12 +42,12 @@ final class Rebalancer {
     Rebalancer(
             GroupConfig config,
             Deadlines deadlines,
-            Supplier<MetadataImage> imageSupplier,
+            LongSupplier timeSupplier,
             Consumer<GroupRecord> recordWriter,
             String groupId,
             ClassicMembers members) {
         this.config = config;
-        this.imageSupplier = imageSupplier;
+        this.timeSupplier = timeSupplier;
         this.recordWriter = recordWriter;
         this.groupId = groupId;
         this.members = members;
@@ -77,7 +76,7 @@ final class Rebalancer {
     }
 
     void updateChangeTime() {
-        changeTimeMs = imageSupplier.get().clusterTimeMs();
+        changeTimeMs = timeSupplier.getAsLong();
     }
 
     boolean isLeader(ClassicMember member) {

@@ -23,6 +23,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -75,6 +76,7 @@ public final class ConsumerGroup implements Membership {
             Worker worker,
             MemberIds memberIds,
             Supplier<MetadataImage> imageSupplier,
+            LongSupplier timeSupplier,
             Consumer<GroupRecord> recordWriter,
             String groupId) {
         this.config = config;
@@ -88,7 +90,16 @@ public final class ConsumerGroup implements Membership {
                 budget, pattern -> new PatternResolver(pattern, worker, deadlines, budget, groupId));
         this.members = new MemberIndex<>(groupId, member -> member.identity);
         this.targets = new TargetAssignment(
-                config, budget, clock, imageSupplier, recordWriter, groupId, members, subscriptions, reconciler);
+                config,
+                budget,
+                clock,
+                imageSupplier,
+                timeSupplier,
+                recordWriter,
+                groupId,
+                members,
+                subscriptions,
+                reconciler);
     }
 
     public ConsumerGroupHeartbeatResponseData handleHeartbeat(

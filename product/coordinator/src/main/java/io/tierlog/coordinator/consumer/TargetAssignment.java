@@ -21,6 +21,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.UUID;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.apache.kafka.common.protocol.Errors;
@@ -36,6 +37,7 @@ final class TargetAssignment {
     private final StateBudget budget;
     private final Clock clock;
     private final Supplier<MetadataImage> imageSupplier;
+    private final LongSupplier timeSupplier;
     private final Consumer<GroupRecord> recordWriter;
     private final String groupId;
     private final MemberIndex<ConsumerMember> members;
@@ -52,6 +54,7 @@ final class TargetAssignment {
             StateBudget budget,
             Clock clock,
             Supplier<MetadataImage> imageSupplier,
+            LongSupplier timeSupplier,
             Consumer<GroupRecord> recordWriter,
             String groupId,
             MemberIndex<ConsumerMember> members,
@@ -61,6 +64,7 @@ final class TargetAssignment {
         this.budget = budget;
         this.clock = clock;
         this.imageSupplier = imageSupplier;
+        this.timeSupplier = timeSupplier;
         this.recordWriter = recordWriter;
         this.groupId = groupId;
         this.members = members;
@@ -121,7 +125,7 @@ final class TargetAssignment {
 
     void raiseGroupEpoch() {
         groupEpoch++;
-        changeTimeMs = imageSupplier.get().clusterTimeMs();
+        changeTimeMs = timeSupplier.getAsLong();
         writeGroup();
     }
 

@@ -21,6 +21,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.apache.kafka.common.Uuid;
@@ -48,6 +49,7 @@ public final class OffsetRequests {
     private final GroupConfig config;
     private final StateBudget budget;
     private final Supplier<MetadataImage> imageSupplier;
+    private final LongSupplier timeSupplier;
     private final Consumer<GroupRecord> recordWriter;
 
     public OffsetRequests(
@@ -57,6 +59,7 @@ public final class OffsetRequests {
             GroupConfig config,
             StateBudget budget,
             Supplier<MetadataImage> imageSupplier,
+            LongSupplier timeSupplier,
             Consumer<GroupRecord> recordWriter) {
         this.table = table;
         this.stagedOffsets = stagedOffsets;
@@ -64,6 +67,7 @@ public final class OffsetRequests {
         this.config = config;
         this.budget = budget;
         this.imageSupplier = imageSupplier;
+        this.timeSupplier = timeSupplier;
         this.recordWriter = recordWriter;
     }
 
@@ -149,8 +153,7 @@ public final class OffsetRequests {
             validateMember(request, offsets);
             checkCapacity(request, offsets);
             connections.admitCommit(table.findGroup(request.groupId()), request, sender, offsets);
-            var record = new GroupRecord.OffsetsCommitted(
-                    request.groupId(), imageSupplier.get().clusterTimeMs(), offsets);
+            var record = new GroupRecord.OffsetsCommitted(request.groupId(), timeSupplier.getAsLong(), offsets);
             stagedOffsets.cancelOffsets(request.groupId(), offsets.stream().map(CommittedOffset::partitionId));
             table.applyCommit(record);
             recordWriter.accept(record);

@@ -25,6 +25,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntSupplier;
+import java.util.function.LongSupplier;
 import java.util.function.LongUnaryOperator;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
@@ -48,6 +49,7 @@ public final class StagedOffsets implements TransactionParticipant.Log {
     private final StateLog log;
     private final StateBudget budget;
     private final Supplier<MetadataImage> imageSupplier;
+    private final LongSupplier timeSupplier;
 
     /** Returns the number of a producer id's transaction during its write. */
     private final LongUnaryOperator numberLookup;
@@ -65,12 +67,14 @@ public final class StagedOffsets implements TransactionParticipant.Log {
             StateLog log,
             StateBudget budget,
             Supplier<MetadataImage> imageSupplier,
+            LongSupplier timeSupplier,
             LongUnaryOperator numberLookup) {
         this.numberLookup = numberLookup;
         this.table = table;
         this.log = log;
         this.budget = budget;
         this.imageSupplier = imageSupplier;
+        this.timeSupplier = timeSupplier;
     }
 
     /** Applies a record, during a load or before it is written. */
@@ -285,7 +289,7 @@ public final class StagedOffsets implements TransactionParticipant.Log {
         MetadataImage image = imageSupplier.get();
         var commit = new GroupRecord.OffsetsCommitted(
                 staged.groupId(),
-                image.clusterTimeMs(),
+                timeSupplier.getAsLong(),
                 staged.offsets().stream()
                         .filter(offset -> image.getPartition(offset.partitionId()) != null
                                 || !image.isAbsenceFinal(offset.partitionId().topicId()))

@@ -1,7 +1,7 @@
 package io.tierlog.coordinator.transaction;
 
-import io.tierlog.common.transaction.ProducerIds;
 import io.tierlog.common.RequestException;
+import io.tierlog.common.transaction.ProducerIds;
 import io.tierlog.coordinator.log.StateLog;
 import io.tierlog.coordinator.participant.ProducerIdentity;
 import io.tierlog.metadata.Topic;

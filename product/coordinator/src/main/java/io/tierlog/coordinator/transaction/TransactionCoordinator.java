@@ -1,10 +1,10 @@
 package io.tierlog.coordinator.transaction;
 
-import io.tierlog.common.transaction.ProducerIds;
 import io.tierlog.common.PartitionId;
 import io.tierlog.common.RequestException;
 import io.tierlog.common.io.Clock;
 import io.tierlog.common.io.NodeEnvironment;
+import io.tierlog.common.transaction.ProducerIds;
 import io.tierlog.coordinator.log.GroupRecord;
 import io.tierlog.coordinator.log.StateLog;
 import io.tierlog.coordinator.membership.Deadline;
@@ -210,7 +210,8 @@ public final class TransactionCoordinator {
             return confirmState(known, obtainUsableProducer(known));
         }
         if (known == null && commit) {
-            // Only a repeated commit can outlive its id. Flink skips this error, but cannot restore after that for an unknown id.
+            // Only a repeated commit can outlive its id. Flink skips this error, but cannot restore after that for an
+            // unknown id.
             throw new RequestException(Errors.PRODUCER_FENCED, "transactionalId=%s has expired".formatted(name));
         }
         TransactionalId id = requireProducer(name, producer);
@@ -381,9 +382,7 @@ public final class TransactionCoordinator {
             // Participants must resolve these decisions while the loss is still known.
             throw createBusyException(id);
         }
-        ProducerIdentity next = needsProducerId(id)
-                ? producerIds.takeIdentity()
-                : createNextEpoch(id);
+        ProducerIdentity next = needsProducerId(id) ? producerIds.takeIdentity() : createNextEpoch(id);
         if (id.isOpen()) {
             decideTransaction(id, false, next);
         }
@@ -393,7 +392,7 @@ public final class TransactionCoordinator {
         id.earlyCommitNanos = OptionalLong.empty();
         id.timeoutMs = timeoutMs;
         id.startWallClockMs = -1;
-        id.changeTimeMs = host.getImage().clusterTimeMs();
+        id.changeTimeMs = host.estimateClusterTimeMs();
         id.lostEndOffset = log.getRemoteLog().findLostEndOffset();
         table.writeId(id);
         return id;
@@ -454,7 +453,7 @@ public final class TransactionCoordinator {
     private TransactionalId.Decision decideTransaction(
             TransactionalId id, boolean commit, ProducerIdentity nextProducer) {
         TransactionalId.Decision decision = id.decideTransaction(commit, nextProducer);
-        id.changeTimeMs = host.getImage().clusterTimeMs();
+        id.changeTimeMs = host.estimateClusterTimeMs();
         table.writeId(id);
         (commit ? metrics.commits() : metrics.aborts()).increment();
         markers.deliverDecision(id, decision);

@@ -12,5 +12,8 @@ public interface TransactionHost extends TransactionRequest.Sender {
 
     MetadataImage getImage();
 
+    /** Returns the time for new state, which unlike the image's cluster time advances without metadata. Nothing may expire by it. */
+    long estimateClusterTimeMs();
+
     CompletableFuture<ControllerRequest.ProducerIdBlock> allocateProducerIds();
 }

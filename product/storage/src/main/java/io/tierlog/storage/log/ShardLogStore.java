@@ -268,6 +268,11 @@ public final class ShardLogStore implements LogStore, LogOwner, WalWriter.Listen
     }
 
     @Override
+    public void setEstimatedTimeMs(long timeMs) {
+        producers.setEstimatedTimeMs(timeMs);
+    }
+
+    @Override
     public void setFirstTrackedProducerId(long producerId) {
         producers.setFirstTrackedId(producerId);
     }

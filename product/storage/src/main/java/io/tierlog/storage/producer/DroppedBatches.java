@@ -1,8 +1,8 @@
 package io.tierlog.storage.producer;
 
-import io.tierlog.common.transaction.ProducerIds;
 import io.netty.buffer.ByteBuf;
 import io.tierlog.common.format.RecordBatches;
+import io.tierlog.common.transaction.ProducerIds;
 
 /** Upper bounds for the batches of the producers whose state a partition has dropped. */
 record DroppedBatches(long highestProducerId, long maxTimestamp) {

@@ -1,10 +1,10 @@
 package io.tierlog.storage.producer;
 
-import io.tierlog.common.transaction.ProducerIds;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.tierlog.common.transaction.OpenTransaction;
+import io.tierlog.common.transaction.ProducerIds;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;

@@ -1,7 +1,7 @@
 package io.tierlog.storage.producer;
 
-import io.tierlog.common.transaction.ProducerIds;
 import io.tierlog.common.format.RecordBatches;
+import io.tierlog.common.transaction.ProducerIds;
 import java.util.BitSet;
 
 /**

@@ -1,12 +1,12 @@
 package io.tierlog.storage.producer;
 
-import io.tierlog.common.transaction.ProducerIds;
 import io.netty.buffer.ByteBuf;
 import io.tierlog.common.Metrics;
 import io.tierlog.common.PartitionId;
 import io.tierlog.common.RequestException;
 import io.tierlog.common.format.RecordBatches;
 import io.tierlog.common.io.EventLoop;
+import io.tierlog.common.transaction.ProducerIds;
 import io.tierlog.storage.AppendedBatch;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -71,6 +71,7 @@ public final class ShardProducers {
     private long nextSearchTimeMs = ProducerTable.UNKNOWN_TIME + 1;
     private long nextWarningTimeMs = Long.MIN_VALUE;
     private long firstTrackedId;
+    private long estimatedTimeMs = Long.MIN_VALUE;
 
     /** @param budgetBytes the tables get three quarters, less up to one quarter that transactions use; the rest is for their encoded forms and for {@link FirstBatchGuard} */
     public ShardProducers(EventLoop loop, Duration expiration, long budgetBytes, Metrics metrics) {
@@ -94,6 +95,11 @@ public final class ShardProducers {
     /** See {@link LogStore#setFirstTrackedProducerId}. */
     public void setFirstTrackedId(long producerId) {
         firstTrackedId = producerId;
+    }
+
+    /** See {@link LogStore#setEstimatedTimeMs}. */
+    public void setEstimatedTimeMs(long timeMs) {
+        estimatedTimeMs = timeMs;
     }
 
     public void setClusterTimeMs(long timeMs) {
@@ -176,7 +182,12 @@ public final class ShardProducers {
     public void addBatch(TableOwner owner, ByteBuf batch, int index) {
         ProducerTable table = owner.getProducers();
         long previousBytes = table.getSizeBytes();
-        if (table.addBatch(batch, index, owner.getHighWatermark(), clusterTimeMs, expirationMs / EXPIRATION_STEPS)) {
+        if (table.addBatch(
+                batch,
+                index,
+                owner.getHighWatermark(),
+                Math.max(clusterTimeMs, estimatedTimeMs),
+                expirationMs / EXPIRATION_STEPS)) {
             firstBatches.removeProducer(owner.getPartitionId(), RecordBatches.getProducerId(batch, index));
         }
         if (table.getSizeBytes() != previousBytes) {

@@ -105,8 +105,6 @@ class ProducerStateIssuesTest extends KnownIssueFixture {
     }
 
     @Test
-    @ExpectedFailure(
-            "A broker without metadata stamps producer state with its last cluster time, so the state expires early")
     void keepsProducerStateThatWasWrittenAfterALongTimeWithoutMetadata() {
         Duration expiration = Duration.ofMinutes(3);
         changeSettings(orders, LOCAL_ACK);
@@ -125,7 +123,7 @@ class ProducerStateIssuesTest extends KnownIssueFixture {
 
         long offset = tryProduceBatch(orders, batch).orElseThrow();
 
-        assertPromise(() -> assertThat(offset).as("offset of the retry").isEqualTo(originalOffset));
+        assertThat(offset).as("offset of the retry").isEqualTo(originalOffset);
     }
 
     @Test

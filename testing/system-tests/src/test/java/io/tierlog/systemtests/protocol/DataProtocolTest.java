@@ -1,6 +1,5 @@
 package io.tierlog.systemtests.protocol;
 
-import org.apache.kafka.clients.producer.ProducerRecord;
 import static io.tierlog.systemtests.protocol.RawTopic.createBatch;
 import static io.tierlog.systemtests.protocol.RawTopic.createRecords;
 import static io.tierlog.systemtests.protocol.RawTopic.getResult;
@@ -29,6 +28,7 @@ import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.message.FetchRequestData;
@@ -84,14 +84,22 @@ class DataProtocolTest {
     void refusesPlainBatchWithIdOfTransactionalProducer() throws Exception {
         try (var producer = clients.createProducer(Map.of("transactional.id", "billing"))) {
             producer.initTransactions();
-            long producerId = clients.getAdmin().describeTransactions(List.of("billing")).description("billing").get().producerId();
+            long producerId = clients.getAdmin()
+                    .describeTransactions(List.of("billing"))
+                    .description("billing")
+                    .get()
+                    .producerId();
             MemoryRecords batch = MemoryRecords.withIdempotentRecords(
                     Compression.NONE, producerId, Short.MAX_VALUE, 0, RawTopic.createRecords("foreign"));
-            assertThat(Errors.forCode(getResult(leader.call(topic.createProduce(0, batch), 13)).errorCode()))
+            assertThat(Errors.forCode(getResult(leader.call(topic.createProduce(0, batch), 13))
+                            .errorCode()))
                     .isEqualTo(Errors.INVALID_TXN_STATE);
 
             producer.beginTransaction();
-            assertThat(producer.send(new ProducerRecord<>(topic.name(), 0, null, "own")).get().offset()).isZero();
+            assertThat(producer.send(new ProducerRecord<>(topic.name(), 0, null, "own"))
+                            .get()
+                            .offset())
+                    .isZero();
             producer.commitTransaction();
         }
     }
