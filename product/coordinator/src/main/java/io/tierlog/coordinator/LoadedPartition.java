@@ -154,11 +154,11 @@ final class LoadedPartition {
      * @param followsUnknownAppend whether an append of this leader epoch may still be above the high watermark
      */
     void loadGroups(boolean followsUnknownAppend, Runnable onLoaded) {
-        LogLoader loader = new LogLoader(channel, this::replayRecord, loadedBytes -> {
+        LogLoader loader = new LogLoader(channel, this::replayRecord, (loadedBytes, endsWithLoss) -> {
             checkpointer = new GroupCheckpointer(
                     channel, writer, clock, config.checkpoints(), this::listStateWriters, loadedBytes);
             checkpointer.resumeCheckpoint(loadedCheckpointOffset);
-            table.resumeGroups();
+            table.resumeGroups(endsWithLoss);
             groups.transactions().resumeTransactions();
             groups.participant().resumeTransactions();
             maintenance.setTimeout(MAINTENANCE_INTERVAL.toMillis());

@@ -48,6 +48,23 @@ class ConsumerProtocolTest {
         assertThat(describeGroup().groupState()).isEqualTo("Stable");
     }
 
+    @Test
+    void removesAMemberWhoseDepartureIsLost() {
+        Member remaining = new Member(null);
+        Member departing = new Member(null);
+        reconcileMembers(List.of(remaining, departing));
+        broker.uploadLog();
+        departing.leaveGroup();
+
+        broker.recoverFromBucket();
+        for (int second = 0; second < 3; second++) {
+            remaining.exchangeHeartbeat();
+            broker.runFor(1000);
+        }
+
+        assertThat(remaining.exchangeHeartbeat().owned).hasSize(6);
+    }
+
     /** The stock consumer acknowledges one assignment after it has received the next, and then starts to use that one. */
     @Test
     void keepsPartitionThatMemberHasReceivedButNotYetReported() {

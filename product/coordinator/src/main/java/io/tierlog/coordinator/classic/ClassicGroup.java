@@ -169,8 +169,8 @@ public final class ClassicGroup implements Membership {
     }
 
     @Override
-    public void resumeMembers() {
-        members.getAll().forEach(member -> member.session.resumeSession());
+    public void resumeMembers(boolean followsLoss) {
+        members.getAll().forEach(member -> member.session.resumeSession(followsLoss));
         rebalancer.resumeRebalance();
     }
 

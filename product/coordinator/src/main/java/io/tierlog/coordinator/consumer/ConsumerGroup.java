@@ -221,7 +221,7 @@ public final class ConsumerGroup implements Membership {
     }
 
     @Override
-    public void resumeMembers() {
+    public void resumeMembers(boolean followsLoss) {
         if (!discardedMemberIds.isEmpty()) {
             LOG.warn(
                     "Removing memberCount={} from groupId={}, because the stored members exceed the memory for groups",
@@ -233,7 +233,7 @@ public final class ConsumerGroup implements Membership {
             targets.raiseGroupEpoch();
         }
         for (ConsumerMember member : members.getAll()) {
-            member.session.resumeSession();
+            member.session.resumeSession(followsLoss);
             reconciler.resumeMember(member);
         }
     }

@@ -3,15 +3,19 @@ package io.tierlog.coordinator.log;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.function.Consumer;
-import java.util.function.LongConsumer;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.Record;
 
 /** Replays one partition from its latest recorded checkpoint to its confirmed high watermark. Owned by the shard. */
 public final class LogLoader {
+    /** Receives the size of the log, and whether it ends with a loss, so that its latest changes may be missing. */
+    public interface CompletionListener {
+        void onLoaded(long loadedBytes, boolean endsWithLoss);
+    }
+
     private final LogChannel channel;
     private final Consumer<GroupRecord> recordConsumer;
-    private final LongConsumer completionListener;
+    private final CompletionListener completionListener;
     private EntryCodec.Decoder decoder = new EntryCodec.Decoder();
     private long nextOffset;
     private long endOffset;
@@ -22,8 +26,7 @@ public final class LogLoader {
     /** Whether this pass only moves {@link #startOffset} to the last checkpoint that no gap interrupts. */
     private boolean searchingCheckpoint;
 
-    /** Creates a loader; {@code completionListener} receives the size of the log in bytes. */
-    public LogLoader(LogChannel channel, Consumer<GroupRecord> recordConsumer, LongConsumer completionListener) {
+    public LogLoader(LogChannel channel, Consumer<GroupRecord> recordConsumer, CompletionListener completionListener) {
         this.channel = channel;
         this.recordConsumer = recordConsumer;
         this.completionListener = completionListener;
@@ -50,7 +53,7 @@ public final class LogLoader {
             skipGaps();
         }
         if (nextOffset >= endOffset) {
-            completionListener.accept(loadedBytes);
+            completionListener.onLoaded(loadedBytes, channel.getRemoteLog().findLostEndOffset() >= endOffset);
             return;
         }
         channel.readBatches(nextOffset, batches -> {

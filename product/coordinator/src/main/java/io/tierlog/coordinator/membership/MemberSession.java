@@ -9,6 +9,9 @@ import java.util.function.Consumer;
  * does not count. Owned by the shard.
  */
 public final class MemberSession {
+    /** A running member retries several times a second while it has no coordinator, and joins again if it is too late. */
+    private static final long TIMEOUT_AFTER_LOSS_MS = 2000;
+
     private final Consumer<GroupRecord> recordWriter;
     private final String groupId;
     private final String memberId;
@@ -55,8 +58,11 @@ public final class MemberSession {
         startStep();
     }
 
-    /** Starts the timeout after a load, with what remains of it. */
-    public void resumeSession() {
+    /** Starts the timeout after a load, with what remains of it. If the log's tail is lost, so may be the member's departure. */
+    public void resumeSession(boolean followsLoss) {
+        if (followsLoss) {
+            idleMs = Math.max(idleMs, timeoutMs - TIMEOUT_AFTER_LOSS_MS);
+        }
         startStep();
     }
 

@@ -45,8 +45,8 @@ public interface Membership {
     /** Applies an idle time during a load. The member is missing if its record was deleted; the checkpoint that follows then has both. */
     void replayIdleTime(GroupRecord.ConsumerMemberIdle record);
 
-    /** Starts the timeouts after a load. */
-    void resumeMembers();
+    /** Starts the timeouts after a load; see {@link MemberSession#resumeSession}. */
+    void resumeMembers(boolean followsLoss);
 
     /** Writes the complete state. */
     void writeState();

@@ -40,9 +40,9 @@ final class Group {
         return loaded;
     }
 
-    void completeLoad() {
+    void completeLoad(boolean followsLoss) {
         loaded = true;
-        membership.resumeMembers();
+        membership.resumeMembers(followsLoss);
     }
 
     Membership getMembership() {

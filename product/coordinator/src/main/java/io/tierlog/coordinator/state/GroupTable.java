@@ -82,9 +82,9 @@ public final class GroupTable implements GroupCheckpointer.Source {
         }
     }
 
-    public void resumeGroups() {
+    public void resumeGroups(boolean followsLoss) {
         removeOffsetsOfDeletedTopics();
-        groups.values().forEach(Group::completeLoad);
+        groups.values().forEach(group -> group.completeLoad(followsLoss));
     }
 
     /**
