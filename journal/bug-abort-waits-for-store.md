@@ -6,10 +6,17 @@
 
 **Cause.** Markers were sent only when the bucket had the decision, also for an abort, and by the setting at the start of the transaction.
 
-**Fix.** An abort is delivered after one failed wait for the bucket. A commit waits only while one of its topics still has the setting. Such an abort can be lost with the coordinator's
-disks, so after a recovery of the coordinator a commit requires that the transaction is still open in every participant.
+**Fix.** A coordinator that alone lacks the store now gives up its partitions. A decision waits only while one of its topics still has the setting. After one failed wait for the bucket, an
+abort is delivered to offsets and to topics without the setting, which accept writes in an outage. No transaction with such a participant continues after a recovery of its coordinator, and any other
+commits then only if it is still open in every participant.
 
-**Test.** `TransactionIssuesTest.abortsAtTheTimeoutWhileTheCoordinatorLacksTheStore`, `deliversACommitThatWaitsForTheStoreWhenTheSettingIsSwitchedOff` and
+**Failed attempt.** The first fix delivered every abort after one failed wait. An independent tester (a model) then lost every disk in that outage: the transaction was open again and committed, although a
+running consumer had skipped it. `commitsNoTransactionThatReadersHaveSkippedAsAborted` shows that.
+
+**Test.** `TransactionIssuesTest.abortsAtTheTimeoutWhileTheCoordinatorLacksTheStore`, `abortsAtTheTimeoutInAPartitionThatAcceptsWritesDuringAStoreOutage`,
+ `deliversACommitThatWaitsForTheStoreWhenTheSettingIsSwitchedOff` and
 `commitsNoTransactionWhoseLostAbortAParticipantHasApplied`.
 
 **Cost.** Without the store, the abort comes up to 5 s after the timeout.
+
+**What remains.** If the setting is switched off during an outage, a transaction is aborted, and the setting returns (by a change, or by a restore) before the store has the abort, the loss of every disk can still revive it.

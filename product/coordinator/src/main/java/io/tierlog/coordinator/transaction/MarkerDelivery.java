@@ -12,12 +12,14 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Iterator;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 
@@ -46,22 +48,36 @@ final class MarkerDelivery {
 
     /** Starts the delivery of {@code decision}, which has been written, as soon as it is durable. */
     void deliverDecision(TransactionalId id, TransactionalId.Decision decision) {
+        Set<PartitionId> unsent = new LinkedHashSet<>(decision.pendingParticipants());
+        Consumer<Predicate<PartitionId>> sendMarkers = isReady -> {
+            List<PartitionId> ready = unsent.stream().filter(isReady).toList();
+            ready.forEach(unsent::remove);
+            sendBatch(id, decision, ready.iterator());
+        };
         repeatUntilSuccess(
-                () -> awaitDurability(decision),
+                () -> log.awaitCommit(!unsent.isEmpty() && requiresUpload(decision))
+                        .whenComplete((_, failure) -> {
+                            if (failure != null) {
+                                sendMarkers.accept(participant -> proceedsWithoutUpload(decision, participant));
+                            }
+                        }),
                 createBackoff(),
-                () -> sendBatch(
-                        id,
-                        decision,
-                        List.copyOf(decision.pendingParticipants()).iterator()));
+                () -> sendMarkers.accept(_ -> true));
+    }
+
+    /** Completes when {@code participant} may apply {@code decision}. */
+    CompletableFuture<Void> awaitDurability(TransactionalId.Decision decision, PartitionId participant) {
+        CompletableFuture<Void> commit = log.awaitCommit(requiresUpload(decision));
+        return proceedsWithoutUpload(decision, participant) ? commit.exceptionally(_ -> null) : commit;
     }
 
     /**
-     * Completes when participants may apply {@code decision}. An abort proceeds if its upload fails, since it must not outlast the
-     * timeout; {@link TransactionRequest.Persist#requiresOpenTransaction} covers its loss.
+     * An abort must not outlast the timeout in a partition that accepts writes without the store. Its loss is harmless there, because
+     * no transaction with such a participant continues after a recovery of its coordinator.
      */
-    CompletableFuture<Void> awaitDurability(TransactionalId.Decision decision) {
-        CompletableFuture<Void> commit = log.awaitCommit(requiresUpload(decision));
-        return decision.outcome().committed() ? commit : commit.exceptionally(_ -> null);
+    private boolean proceedsWithoutUpload(TransactionalId.Decision decision, PartitionId participant) {
+        return !decision.outcome().committed()
+                && (participant.topicId().equals(log.getPartitionId().topicId()) || !hasRemoteAck(Set.of(participant)));
     }
 
     /** Switching {@code remote.ack.enable} off releases the decisions that wait for the store. */

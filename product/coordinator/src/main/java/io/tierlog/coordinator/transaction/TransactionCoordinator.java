@@ -283,7 +283,7 @@ public final class TransactionCoordinator {
             }
             for (TransactionalId.Decision decision : id.decisions) {
                 if (isDecisionOf(request, id, decision)) {
-                    return confirmDecision(id, decision);
+                    return confirmDecision(id, decision, request.participant());
                 }
             }
         }
@@ -313,7 +313,7 @@ public final class TransactionCoordinator {
         // Unlike after a timeout, the producer cannot obtain the next epoch by its own abort.
         id.predecessor = ProducerIdentity.NONE;
         table.writeId(id);
-        return confirmDecision(id, decision);
+        return confirmDecision(id, decision, request.participant());
     }
 
     /** Counts the abort of the open transaction if the records in {@code participant} may be those of a committed predecessor. */
@@ -337,10 +337,10 @@ public final class TransactionCoordinator {
     }
 
     private CompletableFuture<TransactionRequest.Response> confirmDecision(
-            TransactionalId id, TransactionalId.Decision decision) {
+            TransactionalId id, TransactionalId.Decision decision, PartitionId participant) {
         return log.confirmLeadership()
                 .thenCombine(
-                        markers.awaitDurability(decision),
+                        markers.awaitDurability(decision, participant),
                         (_, _) -> TransactionRequest.Response.fromOutcome(id.name, decision.outcome()));
     }
 
@@ -620,9 +620,11 @@ public final class TransactionCoordinator {
                 .includesAcknowledgedRecords(id.remoteAck && markers.hasRemoteAck(id.participants.keySet()));
     }
 
-    /** Staged offsets are excluded, because their participant would accept further ones after a lost abort. */
+    /** A participant without {@code remote.ack.enable}, or with offsets, may have applied an abort that is lost. */
     private boolean survivesOwnLoss(TransactionalId id) {
-        return !mayHaveLostCommit(id) && id.participants.keySet().stream().noneMatch(this::isOffsetsPartition);
+        return !mayHaveLostCommit(id)
+                && id.participants.values().stream()
+                        .allMatch(participant -> participant.remoteAck() && hasRemoteAck(participant.partitionId()));
     }
 
     private Loss findLoss(GroupRecord.Participant participant) {

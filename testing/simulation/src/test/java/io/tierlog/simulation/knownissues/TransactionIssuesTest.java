@@ -271,14 +271,46 @@ class TransactionIssuesTest extends KnownIssueFixture {
         Transaction transaction = writeTransaction(debit, credit);
         refuseStoreCalls(call -> FIRST_BROKERS.stream()
                 .anyMatch(brokerId -> call.nodeName().equals(getNode(brokerId).getName())));
+        changeSettings(credit, LOCAL_ACK);
         cluster.callLeader(credit, service -> service.abortTransaction(credit, producer.getProducer()));
         runForSeconds(20);
         assertThat(listFirstOpenOffsets(credit)).doesNotContainValue(0L);
+        changeSettings(credit, REMOTE_ACK);
         eraseBrokers(ALL_BROKERS);
         recoverPartitions();
 
         assertThat(commitTransaction(transaction)).isFalse();
         assertThat(transactions.isVisible(transaction, debit)).isFalse();
+    }
+
+    @Test
+    void commitsNoTransactionThatReadersHaveSkippedAsAborted() {
+        PartitionId orders = createTopic("orders", LAST_BROKERS, REMOTE_ACK);
+        producer = transactions.startProducer(true, LONG_TIMEOUT);
+        Transaction transaction = writeTransaction(orders);
+        store.setOutage(true);
+        cluster.callLeader(orders, service -> service.abortTransaction(orders, producer.getProducer()));
+        runForSeconds(20);
+        boolean skipped = !listFirstOpenOffsets(orders).containsValue(0L);
+        eraseBrokers(ALL_BROKERS);
+        recoverPartitions();
+
+        assertThat(commitTransaction(transaction) && skipped).isFalse();
+    }
+
+    @Test
+    void abortsAtTheTimeoutInAPartitionThatAcceptsWritesDuringAStoreOutage() {
+        PartitionId billing = createTopic("billing", LAST_BROKERS, REMOTE_ACK);
+        PartitionId orders = createTopic("orders", LAST_BROKERS, LOCAL_ACK);
+        producer = transactions.startProducer(true, SHORT_TIMEOUT);
+        writeTransaction(billing, orders);
+        store.setOutage(true);
+        runForSeconds(20);
+
+        assertThat(listFirstOpenOffsets(orders)).doesNotContainValue(0L);
+        store.clearFaults();
+        runForSeconds(20);
+        assertThat(listFirstOpenOffsets(billing)).doesNotContainValue(0L);
     }
 
     @Test
