@@ -13,6 +13,4 @@ producers can be in the last segment itself.
 
 **Cost.** About 10 bytes in each object for each such batch, so at most 160 KB. Append times have a precision of a 64th of `producer.id.expiration.ms`, so by default an object can include the last three hours.
 
-**What remains.** The state is still bounded. And if every object of a partition is deleted before every disk is lost, no state remains, and the retry of a deleted batch is stored again
-(`storesNoDeletedBatchAgainAfterTheLossOfEveryDisk`, an expected failure). A fix needs a new kind of object for the state alone, which was not attempted. An error instead does not help:
-the Java client then sends the batch again in a new epoch.
+**What remains.** The state is still bounded. A partition without any object has [its own fix](bug-deletion-removes-producer-state.md).

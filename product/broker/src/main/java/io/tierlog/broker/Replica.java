@@ -94,6 +94,10 @@ final class Replica implements PartitionReplication.Listener {
         return producers;
     }
 
+    LocalLog getLog() {
+        return log;
+    }
+
     PartitionTiering getTiering() {
         return tiering;
     }

@@ -207,7 +207,8 @@ final class RoutingLogService implements LogService {
                 partitionId,
                 leaderEpoch,
                 timeoutMs,
-                (LeaderRequest<Long> request) -> LogAdministration.deleteRecords(request, offset, requester));
+                (LeaderRequest<Long> request) -> LogAdministration.deleteRecords(
+                        request, getOwner(partitionId).getReplica(partitionId).getLog(), offset, requester));
     }
 
     @Override

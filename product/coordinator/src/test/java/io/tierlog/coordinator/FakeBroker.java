@@ -421,7 +421,8 @@ final class FakeBroker implements CoordinatorHost {
                 List.of(),
                 0,
                 0,
-                0);
+                0,
+                null);
         storeTopic(Topic.OFFSETS_TOPIC_NAME, List.of(new Partition(createState(), remoteLog)));
         MetadataImage next = new MetadataImage(
                 image.clusterId(),

@@ -155,6 +155,8 @@ final class ImageBuilder {
                 changeRemoteLog(replaced.partitionId(), log -> log.replacePlaceholder(replaced.entries()));
             case MetadataRecord.ObjectDiscarded discarded ->
                 changeRemoteLog(discarded.partitionId(), log -> log.discardObject(discarded.offsets()));
+            case MetadataRecord.ProducersSaved saved ->
+                changeRemoteLog(saved.partitionId(), log -> log.saveProducers(saved.producers()));
             case MetadataRecord.UploadsSkipped skipped ->
                 changeRemoteLog(skipped.partitionId(), log -> log.skipUploads(skipped.end()));
             case MetadataRecord.RecordsSuperseded superseded ->

@@ -115,6 +115,9 @@ public sealed interface MetadataRecord {
     /** Moves the remote end offset to {@code end} without objects, which leaves a gap above the log start offset. */
     record UploadsSkipped(PartitionId partitionId, LogPosition end) implements MetadataRecord {}
 
+    /** Sets {@link RemoteLog#savedProducers}. */
+    record ProducersSaved(PartitionId partitionId, SavedProducers producers) implements MetadataRecord {}
+
     /** Sets {@link RemoteLog#supersededOffset}. */
     record RecordsSuperseded(PartitionId partitionId, long supersededOffset) implements MetadataRecord {}
 

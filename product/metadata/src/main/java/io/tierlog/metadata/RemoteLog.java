@@ -30,6 +30,7 @@ import org.jspecify.annotations.Nullable;
  * @param lostEndOffset the end of the last gap of a recovery, or 0; read it with {@link #findLostEndOffset}
  * @param lostUploadEndOffset the end of the last such gap that may have records which had reached the bucket, or 0. No other
  *     gap has a record that was acknowledged with {@code remote.ack.enable}
+ * @param savedProducers null unless the last object is deleted or hidden, and producers wrote shortly before that
  */
 public record RemoteLog(
         long logStartOffset,
@@ -48,7 +49,8 @@ public record RemoteLog(
         @AddedField List<OffsetRange> damagedRanges,
         @AddedField long undeletedEndOffset,
         @AddedField long lostEndOffset,
-        @AddedField long lostUploadEndOffset) {
+        @AddedField long lostUploadEndOffset,
+        @AddedField @Nullable SavedProducers savedProducers) {
     /** The reservation after a restore, whose snapshot may lack the latest one, and in metadata of 0.1.0. */
     public static final long NO_RESERVATION = 0;
 
@@ -83,7 +85,16 @@ public record RemoteLog(
                 List.of(),
                 0,
                 0,
-                0);
+                0,
+                null);
+    }
+
+    /** Returns the exclusive end of the last segment, hidden or not, or 0 without one. */
+    public long findLastSegmentEndOffset() {
+        if (!segments.isEmpty()) {
+            return segments.getLast().endOffset();
+        }
+        return pages.isEmpty() ? 0 : pages.getLast().endOffset();
     }
 
     /** Returns the chain of a new partition, whose leader may assign the offsets below {@code reservedEndOffset}. */
@@ -105,7 +116,8 @@ public record RemoteLog(
                 List.of(),
                 0,
                 0,
-                0);
+                0,
+                null);
     }
 
     /** Returns the exclusive limit of the offsets that any leader has assigned or may assign. */

@@ -33,6 +33,7 @@ final class RemoteLogBuilder {
     private long undeletedEndOffset;
     private long lostEndOffset;
     private long lostUploadEndOffset;
+    private @Nullable SavedProducers savedProducers;
     private List<HiddenRange> hiddenRanges;
     private long retainedStartOffset;
     private @Nullable CompactionState compaction;
@@ -54,6 +55,7 @@ final class RemoteLogBuilder {
         undeletedEndOffset = log.undeletedEndOffset();
         lostEndOffset = log.findLostEndOffset();
         lostUploadEndOffset = log.lostUploadEndOffset();
+        savedProducers = log.savedProducers();
         retainedStartOffset = log.getRetainedStartOffset();
         compaction = log.compaction();
         holeEndOffset = log.holeEndOffset();
@@ -78,7 +80,12 @@ final class RemoteLogBuilder {
                 removeElements(damagedRanges, range -> range.endOffset() <= retainedStartOffset),
                 undeletedEndOffset,
                 lostEndOffset,
-                lostUploadEndOffset);
+                lostUploadEndOffset,
+                savedProducers);
+    }
+
+    void saveProducers(SavedProducers producers) {
+        savedProducers = producers;
     }
 
     void recordCheck(OffsetRange offsets, boolean isDamaged) {
@@ -134,6 +141,9 @@ final class RemoteLogBuilder {
             epochs = appendElement(epochs, new EpochStart(end.epoch(), endOffset));
         }
         endOffset = end.endOffset();
+        if (savedProducers != null && savedProducers.endOffset() < endOffset) {
+            savedProducers = null;
+        }
         abortUploads(upload -> upload.kind() == OpenUpload.Kind.SEGMENT && upload.startOffset() < endOffset);
         // DeleteRecords may have moved the log start offset past this segment already.
         removeEntriesBelow(retainedStartOffset, Reason.EXPIRED);
@@ -217,6 +227,9 @@ final class RemoteLogBuilder {
         }
         if (isHole || skipsTailObjects) {
             lostUploadEndOffset = gap.endOffset();
+        }
+        if (savedProducers != null && savedProducers.endOffset() > gap.startOffset()) {
+            savedProducers = new SavedProducers(gap.startOffset(), savedProducers.snapshot());
         }
         lostEndOffset = gap.endOffset();
         gaps = appendElement(gaps, gap);

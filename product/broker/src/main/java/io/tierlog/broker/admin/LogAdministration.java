@@ -6,6 +6,8 @@ import io.tierlog.broker.write.PartitionWriter;
 import io.tierlog.common.RequestException;
 import io.tierlog.metadata.access.Requester;
 import io.tierlog.metadata.rpc.ControllerRequest;
+import io.tierlog.storage.LocalLog;
+import io.tierlog.tiering.read.SavedProducerCodec;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
 
@@ -14,7 +16,8 @@ public final class LogAdministration {
     private LogAdministration() {}
 
     /** Completes {@code request} with the earliest offset after the log start offset is raised to {@code offset} (-1: the high watermark). */
-    public static void deleteRecords(LeaderRequest<Long> request, long offset, @Nullable Requester requester) {
+    public static void deleteRecords(
+            LeaderRequest<Long> request, LocalLog log, long offset, @Nullable Requester requester) {
         ServedPartition partition = request.getPartition();
         request.awaitConfirmation(() -> {
             long highWatermark = partition.getRecords().getHighWatermark();
@@ -29,9 +32,19 @@ public final class LogAdministration {
             if (logStartOffset <= partition.getRemoteLog().logStartOffset()) {
                 respond.run();
             } else {
-                var change = new ControllerRequest.AdvanceLogStart(
-                        partition.getPartitionId(), partition.getState().leaderEpoch(), logStartOffset, -1);
-                request.awaitController(requester == null ? change : change.withRequester(requester), respond);
+                int leaderEpoch = partition.getState().leaderEpoch();
+                request.awaitFuture(
+                        SavedProducerCodec.encodeProducers(log, partition.getRemoteLog(), logStartOffset),
+                        producers -> {
+                            var change = new ControllerRequest.AdvanceLogStart(
+                                    partition.getPartitionId(),
+                                    leaderEpoch,
+                                    logStartOffset,
+                                    -1,
+                                    producers.orElse(null));
+                            request.awaitController(
+                                    requester == null ? change : change.withRequester(requester), respond);
+                        });
             }
         });
     }

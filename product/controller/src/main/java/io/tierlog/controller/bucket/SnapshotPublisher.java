@@ -304,6 +304,7 @@ final class SnapshotPublisher {
             // A restore takes the replicas that may hold the tail from the snapshot.
             case MetadataRecord.LogStartAdvanced _,
                     MetadataRecord.HiddenRangesChanged _,
+                    MetadataRecord.ProducersSaved _,
                     MetadataRecord.BrokerChanged _,
                     MetadataRecord.PartitionChanged _ -> Priority.RETENTION;
             case MetadataRecord.TailStreamTrimmed _, MetadataRecord.ObjectChecked _ -> Priority.RETENTION;

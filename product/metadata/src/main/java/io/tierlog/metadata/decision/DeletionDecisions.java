@@ -9,6 +9,7 @@ import io.tierlog.metadata.Partition;
 import io.tierlog.metadata.PreviousRetention;
 import io.tierlog.metadata.RemoteLog;
 import io.tierlog.metadata.RetentionLimits;
+import io.tierlog.metadata.SavedProducers;
 import io.tierlog.metadata.Topic;
 import io.tierlog.metadata.TopicConfig;
 import io.tierlog.metadata.TopicPolicy;
@@ -128,6 +129,7 @@ final class DeletionDecisions {
             return;
         }
         entry.addRecord(new MetadataRecord.LogStartAdvanced(request.partitionId(), offset, request.expiredPageBytes()));
+        saveProducers(request);
     }
 
     /** Hides the records below the requested offset for the delay, unless they expire routinely before. */
@@ -153,6 +155,17 @@ final class DeletionDecisions {
         }
         entry.addRecord(new MetadataRecord.HiddenRangesChanged(
                 request.partitionId(), request.logStartOffset(), List.copyOf(ranges)));
+        saveProducers(request);
+    }
+
+    /** A segment that was committed after the leader made the request has a later state. */
+    private void saveProducers(AdvanceLogStart request) {
+        SavedProducers producers = request.producers();
+        if (producers != null
+                && producers.snapshot().length() <= SavedProducers.MAX_SNAPSHOT_LENGTH
+                && producers.endOffset() >= getRemoteLog(request.partitionId()).endOffset()) {
+            entry.addRecord(new MetadataRecord.ProducersSaved(request.partitionId(), producers));
+        }
     }
 
     /** Stores the limits of {@code topic} if {@code newConfig} lowers one, and removes them once it has them again. */

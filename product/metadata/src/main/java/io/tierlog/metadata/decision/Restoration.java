@@ -120,7 +120,8 @@ public final class Restoration {
                         log.damagedRanges(),
                         log.undeletedEndOffset(),
                         log.findLostEndOffset(),
-                        log.lostUploadEndOffset()));
+                        log.lostUploadEndOffset(),
+                        log.savedProducers()));
     }
 
     /** Returns the end of the last superseded gap, or 0. A skipped upload must not become a lost range. */

@@ -9,6 +9,7 @@ import io.tierlog.metadata.MetadataRecord;
 import io.tierlog.metadata.OpenUpload;
 import io.tierlog.metadata.PageReference;
 import io.tierlog.metadata.RemoteSegment;
+import io.tierlog.metadata.SavedProducers;
 import io.tierlog.metadata.TailExtent;
 import io.tierlog.metadata.TailStream;
 import io.tierlog.metadata.access.AclEntry;
@@ -171,8 +172,18 @@ public sealed interface ControllerRequest<R> {
      * hidden. Rejected if a hold covers one, or unless {@code leaderEpoch} is current. {@code expiredPageBytes} is the new {@link
      * PageReference#expiredBytes} of the page that contains the offset, or -1 if that is unknown.
      */
-    record AdvanceLogStart(PartitionId partitionId, int leaderEpoch, long logStartOffset, long expiredPageBytes)
-            implements ControllerRequest<Done> {}
+    record AdvanceLogStart(
+            PartitionId partitionId,
+            int leaderEpoch,
+            long logStartOffset,
+            long expiredPageBytes,
+            @Nullable SavedProducers producers)
+            implements ControllerRequest<Done> {
+        /** Creates a request that leaves {@link RemoteLog#savedProducers} unchanged. */
+        public AdvanceLogStart(PartitionId partitionId, int leaderEpoch, long logStartOffset, long expiredPageBytes) {
+            this(partitionId, leaderEpoch, logStartOffset, expiredPageBytes, null);
+        }
+    }
 
     /**
      * States that the leader's log starts at {@code localStartOffset}, above the remote end offset. The offsets between

@@ -57,6 +57,14 @@ public final class ProducerCodec {
                 .encodeSnapshot(ProducerTable.MAX_BATCH_COUNT);
     }
 
+    /** Returns the part of {@code snapshot} below {@code endOffset}, without open transactions. Its batches must be committed. */
+    public static byte[] cutSnapshot(byte[] snapshot, long endOffset) throws IOException {
+        return decodeSnapshot(snapshot)
+                .table()
+                .takeSnapshot(endOffset, Long.MAX_VALUE)
+                .encodeSnapshot(ProducerTable.MAX_BATCH_COUNT);
+    }
+
     /** Reads a table and, from version 2 on, the open transactions that follow it. */
     public static ProducerState readState(ByteBuf input, int version) throws CorruptDataException {
         return new ProducerState(readTable(input, version), version == 1 ? List.of() : OpenTransaction.readList(input));

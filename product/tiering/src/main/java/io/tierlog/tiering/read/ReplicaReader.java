@@ -178,12 +178,10 @@ public final class ReplicaReader {
         return retryRead(
                 _ -> {
                     RemoteLog remoteLog = replica.getRemoteLog();
-                    if (remoteLog.segments().isEmpty() && remoteLog.pages().isEmpty()) {
-                        return CompletableFuture.completedFuture(new byte[0]);
+                    long endOffset = remoteLog.findLastSegmentEndOffset();
+                    if (endOffset == 0) {
+                        return SavedProducerCodec.decodeProducers(remoteLog);
                     }
-                    long endOffset = remoteLog.segments().isEmpty()
-                            ? remoteLog.pages().getLast().endOffset()
-                            : remoteLog.segments().getLast().endOffset();
                     // An operator may have given up the last objects.
                     long offset = remoteLog.findOffsetBefore(endOffset);
                     return offset < remoteLog.getRetainedStartOffset()

@@ -1,12 +1,15 @@
 package io.tierlog.tiering.retention;
 
 import io.tierlog.common.Backoff;
+import io.tierlog.common.PartitionId;
 import io.tierlog.common.io.EventLoop;
+import io.tierlog.metadata.RemoteLog;
 import io.tierlog.metadata.rpc.ControllerClient;
 import io.tierlog.metadata.rpc.ControllerRequest;
 import io.tierlog.tiering.context.TieringInputs;
 import io.tierlog.tiering.health.RetryPolicy;
 import io.tierlog.tiering.read.ColdReads;
+import io.tierlog.tiering.read.SavedProducerCodec;
 
 /**
  * Applies {@code retention.ms} and {@code retention.bytes} to one partition in one leader epoch, by advancing the log
@@ -64,13 +67,20 @@ public final class RemoteRetention {
     private void requestExpiry(RetentionScan scan) {
         requestPending = true;
         EventLoop loop = replica.getEventLoop();
+        PartitionId partitionId = replica.getPartitionId();
+        RemoteLog remoteLog = replica.getRemoteLog();
         loop.handleCompletion(
-                controller.sendRequest(new ControllerRequest.ExpireSegments(
-                        new ControllerRequest.AdvanceLogStart(
-                                replica.getPartitionId(), leaderEpoch, scan.logStartOffset, scan.expiredPageBytes),
-                        scan.lastCommitTimeMs,
-                        replica.getRemoteLog().endOffset(),
-                        scan.committedBacklogBytes)),
+                SavedProducerCodec.encodeProducers(replica.getLog(), remoteLog, scan.logStartOffset)
+                        .thenCompose(producers -> controller.sendRequest(new ControllerRequest.ExpireSegments(
+                                new ControllerRequest.AdvanceLogStart(
+                                        partitionId,
+                                        leaderEpoch,
+                                        scan.logStartOffset,
+                                        scan.expiredPageBytes,
+                                        producers.orElse(null)),
+                                scan.lastCommitTimeMs,
+                                remoteLog.endOffset(),
+                                scan.committedBacklogBytes))),
                 _ -> {
                     backoff.reset();
                     finishRequest();

@@ -247,9 +247,6 @@ public final class InvariantChecker {
                     checkedImage.getCommittedLog(partitionId).endOffset());
             lostRanges.forEach(gap -> tailCheck.checkGap(partitionId, gap));
             lostRanges.forEach(observation.history::addGap);
-            if (remoteLog.segments().isEmpty() && remoteLog.pages().isEmpty()) {
-                observation.history.acceptLostProducerState();
-            }
         }
         newGaps.forEach(observation.commits::addGap);
     }

@@ -114,11 +114,6 @@ public final class PartitionHistory {
         discontinuityCount++;
     }
 
-    /** Accepts a second copy of each earlier record: every replica is lost, and no object is left with the producers' state. */
-    public void acceptLostProducerState() {
-        offsetsByRecordId.clear();
-    }
-
     /** Returns the offsets from the start of {@code gap} to the last record that a client has seen inside it. */
     public OffsetRange getObservedOffsets(OffsetRange gap) {
         Long lastOffset = lostRecordIdsByOffset.lowerKey(gap.endOffset());

@@ -49,7 +49,6 @@ class ProducerStateIssuesTest extends KnownIssueFixture {
     }
 
     @Test
-    @ExpectedFailure("No producer state remains if every disk is lost after every object was deleted")
     void storesNoDeletedBatchAgainAfterTheLossOfEveryDisk() {
         MemoryRecords batch = createBatch(producerId, 0, "retried");
         assertThat(tryProduceBatch(orders, batch)).isPresent();
@@ -59,8 +58,45 @@ class ProducerStateIssuesTest extends KnownIssueFixture {
 
         Optional<Long> offset = tryProduceBatch(orders, batch);
 
-        assertPromise(
-                () -> assertThat(offset.orElse(0L)).as("offset of the retry").isZero());
+        assertThat(offset.orElse(0L)).as("offset of the retry").isZero();
+    }
+
+    @Test
+    void storesNoExpiredBatchAgainAfterTheReplayOfLaterOnes() {
+        MemoryRecords batch = createBatch(producerId, 0, "retried");
+        assertThat(tryProduceBatch(orders, batch)).contains(0L);
+        cluster.flushPartition(orders, false);
+        changeSettings(orders, Map.of("retention.ms", "1000"));
+        runForSeconds(3);
+        sendToController(new ControllerRequest.PurgeTopic(orders.topicId()));
+        simulation.runUntil(() -> getRemoteLog(orders).segments().isEmpty());
+        changeSettings(orders, Map.of("retention.ms", "-1"));
+        produceValue(orders, "replayed");
+        eraseBrokers(FIRST_BROKERS);
+        recoverPartitions();
+
+        assertThat(tryProduceBatch(orders, batch)).contains(0L);
+        assertThat(tryProduceBatch(orders, createBatch(producerId, 1, "next")).orElseThrow())
+                .isGreaterThan(1);
+        assertThat(getRemoteLog(orders).savedProducers()).isNull();
+    }
+
+    @Test
+    void storesADeletedBatchThatIsLostInAGapAsANewOne() {
+        MemoryRecords first = createBatch(producerId, 0, "uploaded");
+        assertThat(tryProduceBatch(orders, first)).contains(0L);
+        purgeFirstRecord();
+        changeSettings(orders, LOCAL_ACK);
+        runForSeconds(10);
+        store.setOutage(true);
+        MemoryRecords lost = createBatch(producerId, 1, "lost");
+        assertThat(tryProduceBatch(orders, lost)).contains(1L);
+        cluster.awaitLeaderCall(orders, service -> service.deleteRecords(orders, -1, 2, 2_000));
+        eraseBrokers(FIRST_BROKERS);
+        recoverPartitions();
+
+        assertThat(tryProduceBatch(orders, first)).contains(0L);
+        assertThat(tryProduceBatch(orders, lost).orElseThrow()).isGreaterThan(1);
     }
 
     @Test
