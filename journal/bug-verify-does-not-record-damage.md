@@ -8,4 +8,4 @@
 
 **Test.** `VerifyRepairTest`. **Cost.** One metadata record per damaged object.
 
-**Remains.** What a reader finds is shown by `status`, but is recorded only by `verify` or the scrubber.
+**Readers** had the same omission. `DamageReporter` now records one offset of each object that a reader finds damaged, and the leader checks the whole object. `ReaderDamageTest` covers that; as an expected failure, it had shown that nothing was recorded.

@@ -1,7 +1,10 @@
 package io.tierlog.tiering;
 
 import io.tierlog.common.io.Clock;
+import io.tierlog.common.io.EventLoop;
 import io.tierlog.common.io.NodeEnvironment;
+import io.tierlog.metadata.MetadataImage;
+import io.tierlog.metadata.rpc.ControllerClient;
 import io.tierlog.objectformat.BlockCodec;
 import io.tierlog.objectstore.ObjectStore;
 import io.tierlog.tiering.context.ReadInputs;
@@ -11,9 +14,11 @@ import io.tierlog.tiering.read.ColdReadConfig;
 import io.tierlog.tiering.read.ColdReads;
 import io.tierlog.tiering.read.PeerReader;
 import io.tierlog.tiering.read.ReplicaReader;
+import io.tierlog.tiering.scrub.DamageReporter;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The tiering of a reader: only cold reads, which yield to no live traffic. Thread-safe. */
@@ -27,12 +32,14 @@ public final class ReaderTiering {
     private final Clock clock;
     private final StoreHealth health;
     private final RetryPolicy retryPolicy;
+    private final EventLoop loop;
     private final ColdReads coldReads;
 
     public ReaderTiering(NodeEnvironment environment, ColdReadConfig config, ObjectStore store) {
         this.clock = environment.clock();
         this.health = new StoreHealth(clock, environment.metrics());
         this.retryPolicy = new RetryPolicy(clock, environment.random(), environment.metrics());
+        this.loop = environment.threads().createEventLoop("tiering");
         this.coldReads = new ColdReads(
                 environment,
                 config,
@@ -40,8 +47,13 @@ public final class ReaderTiering {
                 store,
                 health,
                 new BlockCodec(environment.allocator()),
-                environment.threads().createEventLoop("tiering"),
+                loop,
                 () -> false);
+    }
+
+    /** Starts to record the damaged objects that reads find. {@code imageSupplier} is thread-safe. */
+    public void startDamageReports(ControllerClient controller, Supplier<MetadataImage> imageSupplier) {
+        loop.execute(new DamageReporter(loop, health, controller, imageSupplier)::reportDamage);
     }
 
     public ReplicaReader createReader(ReadInputs partition) {

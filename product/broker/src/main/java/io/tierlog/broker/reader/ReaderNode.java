@@ -60,6 +60,7 @@ public final class ReaderNode {
     public void start() {
         shards.forEach(shard -> shard.getEventLoop().execute(shard::handleTick));
         client.start();
+        tiering.startDamageReports(client, () -> view.clusterImage());
     }
 
     /** Returns the id under which clients know this reader. */

@@ -3,6 +3,7 @@ package io.tierlog.controller.bucket;
 import io.tierlog.common.Backoff;
 import io.tierlog.common.format.CorruptDataException;
 import io.tierlog.common.io.EventLoop;
+import io.tierlog.common.io.Futures;
 import io.tierlog.common.io.Worker;
 import io.tierlog.objectformat.ReadAttempts;
 import io.tierlog.objectformat.SnapshotId;
@@ -88,14 +89,8 @@ public final class BucketMonitor {
     private void scrubSnapshots() {
         List<SnapshotId> snapshots = publisher.getVerifiedSnapshots();
         loop.handleCompletion(
-                CompletableFuture.allOf(snapshots.stream()
-                        .map(id -> ReadAttempts.retryRead(
-                                loop,
-                                backoffFactory.get(),
-                                MAX_SCRUB_ATTEMPTS,
-                                () -> store.getObject(id.formatKey())
-                                        .thenCompose(content -> worker.submit(() -> id.checkSnapshot(content)))))
-                        .toArray(CompletableFuture<?>[]::new)),
+                CompletableFuture.allOf(
+                        snapshots.stream().map(this::scrubSnapshot).toArray(CompletableFuture<?>[]::new)),
                 _ -> scheduleScrub(),
                 error -> {
                     if (error instanceof CorruptDataException
@@ -104,6 +99,20 @@ public final class BucketMonitor {
                     }
                     scheduleScrub();
                 });
+    }
+
+    /** A snapshot that newer ones have replaced during its check may have been pruned, so its failure does not count. */
+    private CompletableFuture<?> scrubSnapshot(SnapshotId id) {
+        CompletableFuture<?> check = ReadAttempts.retryRead(
+                loop,
+                backoffFactory.get(),
+                MAX_SCRUB_ATTEMPTS,
+                () -> store.getObject(id.formatKey())
+                        .thenCompose(content -> worker.submit(() -> id.checkSnapshot(content))));
+        return Futures.completeOn(loop, check.thenRun(() -> {}))
+                .exceptionallyCompose(error -> publisher.getVerifiedSnapshots().contains(id)
+                        ? CompletableFuture.failedFuture(error)
+                        : CompletableFuture.allOf());
     }
 
     private void scheduleScrub() {

@@ -46,7 +46,6 @@ class StorageIssuesTest extends KnownIssueFixture {
     }
 
     @Test
-    @ExpectedFailure("A metadata snapshot that newer ones replace during its check is reported as missing")
     void reportsNoReplacedSnapshotAsMissing() {
         createTopic("orders", FIRST_BROKERS, Map.of());
         runForSeconds(20);
@@ -70,7 +69,7 @@ class StorageIssuesTest extends KnownIssueFixture {
                 .getEnvironment()
                 .metrics()
                 .getValue("controller_bucket_failures_total");
-        assertPromise(() -> assertThat(failureCount).isZero());
+        assertThat(failureCount).isZero();
     }
 
     @Test

@@ -1,9 +1,11 @@
 package io.tierlog.systemtests.recovery;
 
+import static io.tierlog.simulatedio.ExpectedFailures.assertPromise;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tierlog.cli.cluster.NodeName;
 import io.tierlog.objectstore.ObjectStore;
+import io.tierlog.simulatedio.ExpectedFailure;
 import io.tierlog.systemtests.harness.CommandResult;
 import io.tierlog.systemtests.harness.Conditions;
 import io.tierlog.systemtests.harness.Programs;
@@ -15,6 +17,7 @@ import java.util.Map;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.assertj.core.api.ThrowingConsumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -75,6 +78,21 @@ class RecoveryCommandIssuesTest extends DiskSwapFixture {
 
     @Test
     void refusesARestoreWhileBrokersAcknowledgeWrites(@TempDir Path directory) throws Exception {
+        CommandResult result = restoreBesideRunningBrokers(directory, cluster::pauseNodes);
+
+        assertThat(result.requireExitCode(1).stderr()).contains("It may be paused");
+    }
+
+    @Test
+    @ExpectedFailure("restore does not notice running brokers whose controllers accept no connection")
+    void refusesARestoreWhileBrokersAcknowledgeWritesWithoutAController(@TempDir Path directory) throws Exception {
+        CommandResult result = restoreBesideRunningBrokers(directory, cluster::killNodes);
+
+        assertPromise("but was: 0", () -> result.requireExitCode(1));
+    }
+
+    private CommandResult restoreBesideRunningBrokers(Path directory, ThrowingConsumer<NodeName> controllerFault)
+            throws Exception {
         startCluster(3);
         produceValues(1);
         NodeName controller = NodeName.nameController(1);
@@ -88,15 +106,13 @@ class RecoveryCommandIssuesTest extends DiskSwapFixture {
                         "store.bucket=" + TestCluster.BUCKET,
                         "store.endpoint=" + cluster.getDirectStoreEndpoint()));
         try (var producer = clients.createProducer(Map.of())) {
-            producer.send(new ProducerRecord<>(PARTITION.topic(), "before the pause"))
+            producer.send(new ProducerRecord<>(PARTITION.topic(), "before the fault"))
                     .get();
-            cluster.pauseNodes(controller);
-            producer.send(new ProducerRecord<>(PARTITION.topic(), "during the pause"))
+            controllerFault.accept(controller);
+            producer.send(new ProducerRecord<>(PARTITION.topic(), "during the fault"))
                     .get();
         }
 
-        CommandResult result = Programs.runTierlog("restore", "--config", configFile.toString());
-
-        assertThat(result.requireExitCode(1).stderr()).contains("It may be paused");
+        return Programs.runTierlog("restore", "--config", configFile.toString());
     }
 }
