@@ -1,5 +1,6 @@
 package io.tierlog.cli.client;
 
+import java.util.HashSet;
 import io.tierlog.cli.support.ClientCommand;
 import io.tierlog.cli.support.CommandException;
 import java.io.BufferedOutputStream;
@@ -80,6 +81,9 @@ public final class ConsumeCommand extends ClientCommand {
             description =
                     "Without --follow, fail if existing records do not arrive for this long. Default: ${DEFAULT-VALUE}.")
     int timeoutSeconds = 120;
+
+    /** The partitions that have reached {@code --from}, or that start at a committed offset. */
+    private final Set<TopicPartition> startedPartitions = new HashSet<>();
 
     @Override
     protected void runCommand() throws Exception {
@@ -164,6 +168,7 @@ public final class ConsumeCommand extends ClientCommand {
             consumer.committed(Set.copyOf(partitions)).forEach((partition, commit) -> {
                 if (commit != null) {
                     consumer.seek(partition, commit);
+                    startedPartitions.add(partition);
                 }
             });
         }
@@ -201,7 +206,11 @@ public final class ConsumeCommand extends ClientCommand {
             Map<TopicPartition, OffsetAndMetadata> commits = new HashMap<>();
             for (ConsumerRecord<byte[], byte[]> record : consumer.poll(POLL_TIMEOUT)) {
                 TopicPartition partition = new TopicPartition(selection.topic, record.partition());
-                if (printedCount < maxRecordCount && record.offset() < endOffsets.getOrDefault(partition, 0L)) {
+                // With --follow, a partition's first record at or after a time may arrive only after earlier ones.
+                if (!follow || position.timestamp() < 0 || record.timestamp() >= position.timestamp()) {
+                    startedPartitions.add(partition);
+                }
+                if (startedPartitions.contains(partition) && printedCount < maxRecordCount && record.offset() < endOffsets.getOrDefault(partition, 0L)) {
                     if (keyBytes == null || Arrays.equals(keyBytes, record.key())) {
                         printer.printRecord(record);
                         printedCount++;

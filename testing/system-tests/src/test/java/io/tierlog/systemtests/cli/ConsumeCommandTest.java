@@ -81,6 +81,31 @@ class ConsumeCommandTest {
     }
 
     @Test
+    void followsFromTheFirstRecordAtATimeThatHasNoRecordYet(@TempDir Path directory) throws Exception {
+        clients.createTopic(new NewTopic("pending", 2, (short) 1));
+        Instant startTime = Instant.parse("2020-01-01T02:00:00Z");
+        long startMs = startTime.toEpochMilli();
+        Path output = directory.resolve("stdout");
+        try (var producer = clients.createProducer(Map.of())) {
+            producer.send(new ProducerRecord<>("pending", 1, startMs, null, "started")).get();
+            Process process = Programs.createTierlogProcess(
+                            "consume", "--topic=pending", "--follow", "--from=" + startTime,
+                            "--bootstrap-server=" + CLUSTER.getBootstrapServers())
+                    .redirectOutput(output.toFile())
+                    .start();
+            CLUSTER.addResource(process::destroyForcibly);
+            Conditions.waitUntil("the first record is printed", () -> Files.size(output) > 0);
+
+            producer.send(new ProducerRecord<>("pending", 0, startMs - 1, null, "earlier"));
+            producer.send(new ProducerRecord<>("pending", 0, startMs, null, "first"));
+            producer.send(new ProducerRecord<>("pending", 0, startMs - 1, null, "last"));
+        }
+
+        Conditions.waitUntil("the last record is printed", () -> Files.readAllLines(output).contains("last"));
+        assertThat(Files.readAllLines(output)).containsExactly("started", "first", "last");
+    }
+
+    @Test
     void followsAddedPartitions(@TempDir Path directory) throws Exception {
         clients.createTopic(new NewTopic("growing", 1, (short) 1));
         clients.produceValues(new TopicPartition("growing", 0), List.of("first"));
