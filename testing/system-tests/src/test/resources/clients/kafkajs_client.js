@@ -40,6 +40,17 @@ async function produceRecords() {
   await producer.disconnect();
 }
 
+// Each line is one send() with a record for each of two partitions.
+async function sendToBothPartitions() {
+  const producer = kafka.producer();
+  await producer.connect();
+  for await (const value of createInterface({ input: process.stdin })) {
+    await producer.send({ topic, messages: [0, 1].map((partition) => ({ partition, value })) });
+    console.log('resolved');
+  }
+  await producer.disconnect();
+}
+
 async function printRecords(groupId, autoCommit, startOffsets) {
   // After losing its coordinator, kafkajs joins as a new member and waits for the session timeout of the old one.
   const consumer = kafka.consumer({ groupId, maxWaitTimeInMs: 200, sessionTimeout: 10_000 });
@@ -72,4 +83,4 @@ async function consumeRecords() {
 
 const consumeInGroup = () => printRecords(options.group, true, []);
 
-({ produce: produceRecords, consume: consumeRecords, group: consumeInGroup })[command]();
+({ produce: produceRecords, consume: consumeRecords, group: consumeInGroup, send: sendToBothPartitions })[command]();

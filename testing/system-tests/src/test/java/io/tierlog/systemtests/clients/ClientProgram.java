@@ -15,6 +15,7 @@ import java.util.Map;
  *   <li>{@code consume topic= count= [timestamp=]} reads all partitions from their start or from the timestamp, and prints
  *       {@code count} lines {@code PARTITION OFFSET TIMESTAMP KEY VALUE}.
  *   <li>{@code group topic= count= group= protocol=} does the same as a group member, commits and leaves.
+ *   <li>{@code send topic=} (only KafkaJS) sends each line of stdin to partitions 0 and 1 in one call, and prints {@code resolved}.
  * </ul>
  *
  * <p>The connection settings have librdkafka's names: {@code bootstrap.servers}, {@code security.protocol}, {@code

@@ -3,6 +3,12 @@ package io.tierlog.systemtests.clients;
 import static io.tierlog.simulatedio.ExpectedFailures.assertPromise;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.clients.admin.NewPartitionReassignment;
+import org.apache.kafka.clients.admin.Admin;
+import io.tierlog.systemtests.harness.Conditions;
+import java.util.Optional;
+import java.io.IOException;
 import io.tierlog.simulatedio.ExpectedFailure;
 import io.tierlog.systemtests.harness.Programs;
 import io.tierlog.systemtests.harness.TestClients;
@@ -16,13 +22,39 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
-/** An open bug of KafkaJS with {@code read_committed}, its default. */
+/** Open bugs of KafkaJS with its default settings. */
 @Tag("external")
 class KafkaJsIssuesTest {
     private static final TopicPartition PARTITION = new TopicPartition("events", 0);
 
     @RegisterExtension
     final TestCluster cluster = new TestCluster().setControllerCount(1).setBrokerCount(1);
+
+    @Test
+    @ExpectedFailure(value = "KafkaJS does not retry a partition on a broker that has already answered the same send()", timingDependent = true)
+    void storesEveryRecordOfAResolvedSendAfterALeaderChange() throws Exception {
+        TestClients clients = cluster.setBrokerCount(2).start();
+        clients.createTopic(new NewTopic(PARTITION.topic(), Map.of(0, List.of(1), 1, List.of(2))));
+        Process process = ClientProgram.KAFKAJS
+                .createProcess("send", Map.of("bootstrap.servers", cluster.getBootstrapServers()), Map.of("topic", PARTITION.topic()))
+                .redirectError(ProcessBuilder.Redirect.DISCARD)
+                .start();
+        cluster.addResource(process::destroyForcibly);
+        sendLine(process, "before");
+        Admin admin = clients.getAdmin();
+        admin.alterPartitionReassignments(Map.of(PARTITION, Optional.of(new NewPartitionReassignment(List.of(2))))).all().get();
+        Conditions.waitUntil("the partition has moved", () -> admin.listPartitionReassignments().reassignments().get().isEmpty());
+
+        sendLine(process, "after");
+
+        long endOffset = admin.listOffsets(Map.of(PARTITION, OffsetSpec.latest())).partitionResult(PARTITION).get().offset();
+        assertPromise(() -> assertThat(endOffset).isGreaterThanOrEqualTo(2));
+    }
+
+    private static void sendLine(Process process, String value) throws IOException {
+        process.outputWriter().append(value).append('\n').flush();
+        assertThat(process.inputReader().readLine()).isEqualTo("resolved");
+    }
 
     @Test
     @ExpectedFailure("KafkaJS takes a record whose key is four zero bytes for an abort marker")
