@@ -1,5 +1,6 @@
 package io.tierlog.controller;
 
+import java.time.Duration;
 import io.tierlog.common.PartitionId;
 import io.tierlog.common.RequestException;
 import io.tierlog.common.StoreAccess;
@@ -46,6 +47,9 @@ final class ActiveController implements BucketJobs.Host {
 
     /** Several times the number that a broker has in flight. */
     private static final int MAX_PENDING_REQUESTS_PER_SESSION = 8192;
+
+    /** After a silence of this length, a broker may have reported its requests as timed out. */
+    private static final long MAX_SILENCE_NANOS = Duration.ofSeconds(3).toNanos();
 
     /** The controller that this leadership belongs to. */
     interface Owner {
@@ -234,7 +238,14 @@ final class ActiveController implements BucketJobs.Host {
     }
 
     void handleMessage(BrokerSession session, BrokerMessage message) {
-        session.recordMessage(runningClock.getRunningNanos());
+        long runningNanos = runningClock.getRunningNanos();
+        if (runningNanos - session.getLastMessageRunningNanos() > MAX_SILENCE_NANOS
+                && detector.getSessions().contains(session)) {
+            // A delayed request could undo the changes that other brokers have acknowledged meanwhile.
+            session.close(false);
+            return;
+        }
+        session.recordMessage(runningNanos);
         if (!session.isSubscribed()) {
             return;
         }

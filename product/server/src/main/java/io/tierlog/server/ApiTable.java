@@ -1,5 +1,7 @@
 package io.tierlog.server;
 
+import java.util.EnumSet;
+import java.util.Set;
 import io.tierlog.common.RequestException;
 import io.tierlog.server.api.ApiHandler;
 import io.tierlog.server.api.Failures;
@@ -28,6 +30,24 @@ import org.jspecify.annotations.Nullable;
 
 /** The request types of one shard and their handlers. What is registered here is advertised, in all stable versions. */
 final class ApiTable {
+    /** These have no sequence number, so one that its client has abandoned could undo later changes. */
+    private static final Set<ApiKeys> ADMINISTRATIVE_CHANGES = EnumSet.of(
+ApiKeys.CREATE_TOPICS,
+ApiKeys.DELETE_TOPICS,
+ApiKeys.CREATE_PARTITIONS,
+ApiKeys.ALTER_CONFIGS,
+ApiKeys.INCREMENTAL_ALTER_CONFIGS,
+ApiKeys.DELETE_RECORDS,
+ApiKeys.ELECT_LEADERS,
+ApiKeys.ALTER_PARTITION_REASSIGNMENTS,
+ApiKeys.ALTER_USER_SCRAM_CREDENTIALS,
+ApiKeys.CREATE_ACLS,
+ApiKeys.DELETE_ACLS,
+ApiKeys.ALTER_CLIENT_QUOTAS,
+ApiKeys.WRITE_TXN_MARKERS,
+ApiKeys.OFFSET_DELETE,
+ApiKeys.DELETE_GROUPS);
+
     private final Map<ApiKeys, ApiHandler<AbstractRequest>> handlers = new EnumMap<>(ApiKeys.class);
     private final ApiVersionsHandler apiVersionsHandler;
     private final SaslHandlers saslHandlers;
@@ -61,6 +81,9 @@ final class ApiTable {
             }
             if (requiresAuthentication && context.grantedPermissions() != null) {
                 AccessRules.authorizeRequest(context.getPermissions(), request.apiKey());
+            }
+            if (ADMINISTRATIVE_CHANGES.contains(request.apiKey()) && context.clientConnection() != null) {
+                return context.connection().probeClient().thenComposeAsync(_ -> handler.handleRequest(context, request), context.loop());
             }
             return handler.handleRequest(context, request);
         } catch (RuntimeException e) {

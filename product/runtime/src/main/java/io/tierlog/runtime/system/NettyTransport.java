@@ -23,6 +23,11 @@ public final class NettyTransport {
     public static final ChannelFactory<SocketChannel> CHANNEL_FACTORY =
             IS_EPOLL ? EpollSocketChannel::new : NioSocketChannel::new;
 
+    private static final int TCP_ESTABLISHED = 1;
+
+    /** Covers the kernel's timer tick, and a preemption between the caller's clock reading and the system call. */
+    private static final int KERNEL_CLOCK_TOLERANCE_MS = 100;
+
     private NettyTransport() {}
 
     /**
@@ -35,6 +40,21 @@ public final class NettyTransport {
         }
         EpollTcpInfo info = socket.tcpInfo();
         return info.retransmits() == 0 && info.lastDataSent() <= period.toMillis();
+    }
+
+    /**
+     * Returns whether the peer of {@code channel} has sent neither FIN nor RST, and has acknowledged all output, the last of
+     * which was written {@code writeAge} ago. Without epoll, only whether the channel is active.
+     */
+    public static boolean hasDeliveredOutput(Channel channel, Duration writeAge) {
+        if (!(channel instanceof EpollSocketChannel socket) || !socket.isActive()) {
+            return channel.isActive();
+        }
+        EpollTcpInfo info = socket.tcpInfo();
+        // Output that the kernel has not sent yet does not count as unacknowledged.
+        return info.state() == TCP_ESTABLISHED
+                && info.unacked() == 0
+                && info.lastDataSent() <= writeAge.toMillis() + KERNEL_CLOCK_TOLERANCE_MS;
     }
 
     static IoHandlerFactory createIoHandlerFactory() {

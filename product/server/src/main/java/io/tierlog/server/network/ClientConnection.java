@@ -1,5 +1,6 @@
 package io.tierlog.server.network;
 
+import java.util.concurrent.CompletableFuture;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -50,6 +51,7 @@ public final class ClientConnection {
     private final FrameAdmission admission;
     private final ConnectionMemory memory;
     private final ConnectionProgress progress;
+    private final ConnectionProbe probe;
     private final boolean external;
     private final long acceptNanos;
     private final ShardAffinity affinity = new ShardAffinity();
@@ -61,6 +63,7 @@ public final class ClientConnection {
     private @Nullable ShardState shardState;
     private State state = State.OPEN;
     private int startedRequestCount;
+    private int lastFrameBytes;
     private boolean paced;
     private boolean flushScheduled;
     private boolean throttled;
@@ -81,6 +84,7 @@ public final class ClientConnection {
         this.frames = new FrameReader(shard.getConfig().frameLimits(), channel.alloc(), admission);
         this.memory = new ConnectionMemory(shard.getFrameBudget(), shard.getResponseBudget());
         this.progress = new ConnectionProgress(channel);
+        this.probe = new ConnectionProbe(channel, shard.getClock());
         this.session = new ClientSession(
                 shard.getSecurity().policy(), remoteAddress.getAddress().getHostAddress());
         frames.setSmallFramesOnly(!session.isAuthenticated());
@@ -185,6 +189,16 @@ public final class ClientConnection {
         channel.close();
     }
 
+    /**
+     * Completes once the client is known to wait for the running request, and fails if it has closed the connection. For any
+     * thread, and at most once for a request, which must be incomplete and not Produce.
+     */
+    public CompletableFuture<Boolean> probeClient() {
+        CompletableFuture<Boolean> result = new CompletableFuture<>();
+        channel.eventLoop().execute(() -> probe.startProbe(lastFrameBytes, result));
+        return result;
+    }
+
     @Override
     public String toString() {
         return remoteAddress.toString();
@@ -233,6 +247,7 @@ public final class ClientConnection {
                 progress.recordProgress();
                 shard.getMetrics().recordResponse(exchange);
                 exchange.writeResponse(writer);
+                probe.removeSentByte(writer);
                 if (exchanges.isEmpty() && shard.hasPollInterval()) {
                     writeFrequency.recordIdleStart(shard.getClock());
                 }
@@ -374,6 +389,7 @@ public final class ClientConnection {
     }
 
     private void startRequest(int frameBytes, boolean isSlowProduce) {
+        lastFrameBytes = frameBytes;
         boolean isProduce = frames.isProduceFrame();
         int reservedBytes = Math.min(frameBytes, admission.getReservedBytes());
         ByteBuf frame = frames.takeFrame(frameBytes);

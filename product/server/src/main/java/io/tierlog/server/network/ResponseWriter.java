@@ -131,6 +131,13 @@ public final class ResponseWriter implements Writable {
         writeUnsignedVarlong((value << 1) ^ (value >> 63));
     }
 
+    /** Omits the first byte of the first frame's size, if there is a frame; throws unless that byte is 0. */
+    void skipLeadingZero() {
+        if (fields.isReadable() && fields.readByte() != 0) {
+            throw new IllegalStateException("A response with sizeBytes=%d exceeds the 16 MiB that can follow a probe".formatted(getSizeBytes()));
+        }
+    }
+
     int getSizeBytes() {
         return fields.writerIndex() + insertedBytes;
     }

@@ -45,7 +45,7 @@ public final class OperatorDispatcher {
                 header.correlationId(),
                 false,
                 // The description of a large cluster takes too long to encode on a shard.
-                () -> handleRequest(permissions, header.requestApiVersion(), body)
+                () -> handleRequest(connection, permissions, header.requestApiVersion(), body)
                         .thenCompose(result -> worker.submit(() -> createBody(OperatorProtocol.encodeResult(result)))),
                 failure -> createBody(OperatorProtocol.encodeFailure(failure)));
     }
@@ -54,12 +54,22 @@ public final class OperatorDispatcher {
         return writer -> writer.writeByteArray(encoded);
     }
 
-    private CompletableFuture<?> handleRequest(Permissions permissions, short version, byte[] body) {
+    private CompletableFuture<?> handleRequest(ClientConnection connection, Permissions permissions, short version, byte[] body) {
         OperatorRequest<?> request = OperatorProtocol.decodeRequest(version, body, operation -> {
             if (requiresAuthentication) {
                 AccessRules.authorizeOperatorRequest(permissions, operation);
             }
         });
-        return handler.handleRequest(permissions, request);
+        return isChange(request)
+                ? connection.probeClient().thenComposeAsync(_ -> handler.handleRequest(permissions, request), loop)
+                : handler.handleRequest(permissions, request);
+    }
+
+    private static boolean isChange(OperatorRequest<?> request) {
+        return switch (request) {
+            case OperatorRequest.UndeleteTopic _, OperatorRequest.PurgeTopic _, OperatorRequest.CompletePurge _, OperatorRequest.CreateHold _, OperatorRequest.DeleteHold _, OperatorRequest.EnableDeletion _, OperatorRequest.SetBrokerDrained _, OperatorRequest.UnregisterBroker _, OperatorRequest.RecoverPartition _, OperatorRequest.DiscardObject _, OperatorRequest.DiscardTail _ -> true;
+            case OperatorRequest.Flush flush -> flush.stopWrites();
+            default -> false;
+        };
     }
 }

@@ -32,7 +32,7 @@ public final class OperatorProtocol {
     private OperatorProtocol() {}
 
     /** Returns the request without the size prefix. */
-    static ByteBuffer encodeRequest(OperatorRequest<?> request, int correlationId, String clientId) {
+    public static ByteBuffer encodeRequest(OperatorRequest<?> request, int correlationId, String clientId) {
         RequestHeaderData headerData = new RequestHeaderData()
                 .setRequestApiKey(API_KEY)
                 .setRequestApiVersion(VERSION)

@@ -1,0 +1,96 @@
+package io.tierlog.systemtests.protocol;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tierlog.cli.cluster.NodeName;
+import io.tierlog.server.operator.OperatorClient;
+import io.tierlog.server.operator.OperatorProtocol;
+import io.tierlog.server.operator.OperatorRequest;
+import io.tierlog.systemtests.harness.TestCluster;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.message.ApiVersionsRequestData;
+import org.apache.kafka.common.message.DeleteTopicsRequestData;
+import org.apache.kafka.common.message.IncrementalAlterConfigsRequestData;
+import org.apache.kafka.common.protocol.MessageUtil;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+/** The broker reads an administrative change after its client has timed out and closed the connection. */
+class AbandonedChangeTest {
+    @RegisterExtension
+    static final TestCluster CLUSTER = new TestCluster().setControllerCount(1).setBrokerCount(1);
+
+    private static Admin admin;
+    private static int barrierCount;
+
+    @BeforeAll
+    static void startCluster() throws Exception {
+        admin = CLUSTER.start().getAdmin();
+    }
+
+    @Test
+    void dropsTopicDeletion() throws Exception {
+        createTopic("kept");
+
+        sendAbandonedFrame(RawConnection.encodeRequest(
+                new DeleteTopicsRequestData().setTopicNames(List.of("kept")).setTimeoutMs(30_000), 5, 1));
+
+        assertThat(admin.listTopics().names().get()).contains("kept");
+    }
+
+    @Test
+    void dropsChangeOfRetention() throws Exception {
+        createTopic("retained");
+        var resource = new IncrementalAlterConfigsRequestData.AlterConfigsResource()
+                .setResourceType(ConfigResource.Type.TOPIC.id())
+                .setResourceName("retained");
+        resource.configs().add(new IncrementalAlterConfigsRequestData.AlterableConfig().setName("retention.ms").setValue("1000"));
+        var request = new IncrementalAlterConfigsRequestData();
+        request.resources().add(resource);
+
+        sendAbandonedFrame(RawConnection.encodeRequest(request, 1, 1));
+
+        ConfigResource topic = new ConfigResource(ConfigResource.Type.TOPIC, "retained");
+        assertThat(admin.describeConfigs(List.of(topic)).all().get().get(topic).get("retention.ms").value())
+                .isNotEqualTo("1000");
+    }
+
+    @Test
+    void dropsOperatorRequest() throws Exception {
+        createTopic("deleted");
+        admin.deleteTopics(List.of("deleted")).all().get();
+        var request = new OperatorRequest.UndeleteTopic("deleted", null);
+
+        sendAbandonedFrame(MessageUtil.byteBufferToArray(OperatorProtocol.encodeRequest(request, 1, "raw")));
+
+        assertThat(admin.listTopics().names().get()).doesNotContain("deleted");
+        new OperatorClient(CLUSTER.getBootstrapServers(), Map.of()).sendRequest(request);
+        assertThat(admin.listTopics().names().get()).contains("deleted");
+    }
+
+    private static void sendAbandonedFrame(byte[] frame) throws Exception {
+        NodeName broker = CLUSTER.listNodes(NodeName.Kind.BROKER)[0];
+        try (RawConnection connection = new RawConnection(CLUSTER.getLayout().getAddress(broker))) {
+            connection.call(new ApiVersionsRequestData(), 0);
+            CLUSTER.pauseNodes(broker);
+            connection.sendFrame(frame);
+        } finally {
+            CLUSTER.resumeNodes(broker);
+        }
+        // An executed request would be committed during these changes.
+        for (int index = 0; index < 5; index++) {
+            createTopic("barrier-" + barrierCount++);
+        }
+    }
+
+    private static void createTopic(String name) throws Exception {
+        CLUSTER.getClients().createTopic(new NewTopic(name, 1, (short) 1));
+    }
+}
