@@ -1,6 +1,5 @@
 package io.tierlog.controller;
 
-import java.time.Duration;
 import io.tierlog.common.PartitionId;
 import io.tierlog.common.RequestException;
 import io.tierlog.common.StoreAccess;
@@ -25,6 +24,7 @@ import io.tierlog.metadata.wire.BrokerMessage;
 import io.tierlog.metadata.wire.ControllerMessage;
 import io.tierlog.metadata.wire.LogEntry;
 import io.tierlog.metadata.wire.ReaderRegistration;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;

@@ -55,7 +55,7 @@ class ClassicProtocolTest {
     @Test
     void requiresMemberIdFromVersion4() {
         Member member = new Member(null, "eager");
-        RequestOrigin origin = new RequestOrigin("client", "/host", (short) 4, _ -> true);
+        RequestOrigin origin = new RequestOrigin("client", "/host", (short) 4, _ -> true, Long.MAX_VALUE);
         JoinGroupResponseData refusal = broker.await(broker.coordinator.joinGroup(origin, member.createJoinRequest()));
         assertThat(refusal.errorCode()).isEqualTo(Errors.MEMBER_ID_REQUIRED.code());
         assertThat(broker.awaitRefusal(broker.coordinator.joinGroup(
@@ -254,7 +254,8 @@ class ClassicProtocolTest {
         Member(String instanceId, String... protocolNames) {
             this.instanceId = instanceId;
             this.protocolNames = List.of(protocolNames);
-            this.origin = new RequestOrigin("client", "/host", (short) (instanceId == null ? 3 : 9), _ -> true);
+            this.origin = new RequestOrigin(
+                    "client", "/host", (short) (instanceId == null ? 3 : 9), _ -> true, Long.MAX_VALUE);
         }
 
         JoinGroupRequestData createJoinRequest() {

@@ -3,9 +3,14 @@ package io.tierlog.coordinator;
 import static io.tierlog.simulatedio.ExpectedFailures.assertPromise;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tierlog.coordinator.membership.RequestOrigin;
 import io.tierlog.coordinator.state.CommitSender;
 import io.tierlog.simulatedio.ExpectedFailure;
 import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
+import org.apache.kafka.common.message.ConsumerGroupHeartbeatResponseData;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
 
@@ -35,6 +40,27 @@ class ConnectionOrderTest {
             broker.await(broker.commitOffset("active", index));
         }
         assertThat(broker.awaitRefusal(broker.commitOffset("billing", 10))).isEqualTo(Errors.NETWORK_EXCEPTION);
+    }
+
+    @Test
+    void refusesJoinOfConnectionThatPrecedesLoad() {
+        broker.runFor(1);
+        broker.await(sendJoin(broker.openConnection()));
+        broker.failOver();
+
+        assertThat(broker.awaitRefusal(sendJoin(oldConnectionNanos))).isEqualTo(Errors.NETWORK_EXCEPTION);
+        assertThat(broker.await(sendJoin(broker.openConnection())).memberEpoch())
+                .isPositive();
+    }
+
+    private CompletableFuture<ConsumerGroupHeartbeatResponseData> sendJoin(long connectionNanos) {
+        return broker.coordinator.handleConsumerHeartbeat(
+                new RequestOrigin("client", "/host", (short) 1, _ -> true, connectionNanos),
+                new ConsumerGroupHeartbeatRequestData()
+                        .setGroupId("billing")
+                        .setMemberId("member")
+                        .setRebalanceTimeoutMs(300_000)
+                        .setSubscribedTopicNames(List.of("scans")));
     }
 
     @Test

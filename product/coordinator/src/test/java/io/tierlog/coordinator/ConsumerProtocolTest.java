@@ -26,7 +26,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class ConsumerProtocolTest {
     private static final String GROUP_ID = "dispatch";
-    private static final RequestOrigin ORIGIN = new RequestOrigin("client", "/host", (short) 1, _ -> true);
+    private static final RequestOrigin ORIGIN =
+            new RequestOrigin("client", "/host", (short) 1, _ -> true, Long.MAX_VALUE);
     private static final int REBALANCE_TIMEOUT_MS = 20_000;
 
     private FakeBroker broker = new FakeBroker();

@@ -30,7 +30,7 @@ class CoordinatorMemoryTest {
                         .errorCode())
                 .isZero();
         assertThat(broker.await(broker.coordinator.handleConsumerHeartbeat(
-                                new RequestOrigin(id, "/host", (short) 0, _ -> true),
+                                new RequestOrigin(id, "/host", (short) 0, _ -> true, Long.MAX_VALUE),
                                 createJoin("billing").setMemberId("")))
                         .errorCode())
                 .isZero();
@@ -45,7 +45,7 @@ class CoordinatorMemoryTest {
             CompletableFuture<?> _ = classic
                     ? joinClassicGroup("dispatch", clientId, "instance-" + index)
                     : broker.coordinator.handleConsumerHeartbeat(
-                            new RequestOrigin(clientId, "/host", (short) 1, _ -> true),
+                            new RequestOrigin(clientId, "/host", (short) 1, _ -> true, Long.MAX_VALUE),
                             createJoin("dispatch").setMemberId(clientId.substring(0, 1000) + index));
         }
         broker.runFor(5000);
@@ -90,7 +90,7 @@ class CoordinatorMemoryTest {
     /** The members may not describe the topics, so only the matching names take memory. */
     @Test
     void refusesMembersWhoseMatchesExceedBudget() {
-        RequestOrigin origin = new RequestOrigin("client", "/host", (short) 1, _ -> false);
+        RequestOrigin origin = new RequestOrigin("client", "/host", (short) 1, _ -> false, Long.MAX_VALUE);
         List<ConsumerGroupHeartbeatRequestData> requests = IntStream.range(0, 40)
                 .mapToObj(index -> createJoin("group-" + index).setSubscribedTopicRegex("depot.*"))
                 .toList();
@@ -217,7 +217,8 @@ class CoordinatorMemoryTest {
     private static ConsumerGroupHeartbeatResponseData exchangeHeartbeat(
             FakeBroker target, ConsumerGroupHeartbeatRequestData request) {
         return target.await(target.coordinator
-                .handleConsumerHeartbeat(new RequestOrigin("client", "/host", (short) 1, _ -> true), request)
+                .handleConsumerHeartbeat(
+                        new RequestOrigin("client", "/host", (short) 1, _ -> true, Long.MAX_VALUE), request)
                 .exceptionally(failure -> new ConsumerGroupHeartbeatResponseData()
                         .setErrorCode(((RequestException) failure).getError().code())));
     }
@@ -230,6 +231,7 @@ class CoordinatorMemoryTest {
                 .setProtocolType("consumer")
                 .setSessionTimeoutMs(60_000);
         request.protocols().add(new JoinGroupRequestData.JoinGroupRequestProtocol().setName("range"));
-        return broker.coordinator.joinGroup(new RequestOrigin(clientId, "/host", (short) 9, _ -> true), request);
+        return broker.coordinator.joinGroup(
+                new RequestOrigin(clientId, "/host", (short) 9, _ -> true, Long.MAX_VALUE), request);
     }
 }

@@ -1,7 +1,5 @@
 package io.tierlog.server;
 
-import java.util.EnumSet;
-import java.util.Set;
 import io.tierlog.common.RequestException;
 import io.tierlog.server.api.ApiHandler;
 import io.tierlog.server.api.Failures;
@@ -14,8 +12,10 @@ import io.tierlog.server.security.SaslHandlers;
 import io.tierlog.server.transaction.TransactionHandlers;
 import java.util.ArrayList;
 import java.util.EnumMap;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.common.errors.InvalidRequestException;
 import org.apache.kafka.common.message.ApiVersionsResponseData.ApiVersion;
@@ -32,21 +32,21 @@ import org.jspecify.annotations.Nullable;
 final class ApiTable {
     /** These have no sequence number, so one that its client has abandoned could undo later changes. */
     private static final Set<ApiKeys> ADMINISTRATIVE_CHANGES = EnumSet.of(
-ApiKeys.CREATE_TOPICS,
-ApiKeys.DELETE_TOPICS,
-ApiKeys.CREATE_PARTITIONS,
-ApiKeys.ALTER_CONFIGS,
-ApiKeys.INCREMENTAL_ALTER_CONFIGS,
-ApiKeys.DELETE_RECORDS,
-ApiKeys.ELECT_LEADERS,
-ApiKeys.ALTER_PARTITION_REASSIGNMENTS,
-ApiKeys.ALTER_USER_SCRAM_CREDENTIALS,
-ApiKeys.CREATE_ACLS,
-ApiKeys.DELETE_ACLS,
-ApiKeys.ALTER_CLIENT_QUOTAS,
-ApiKeys.WRITE_TXN_MARKERS,
-ApiKeys.OFFSET_DELETE,
-ApiKeys.DELETE_GROUPS);
+            ApiKeys.CREATE_TOPICS,
+            ApiKeys.DELETE_TOPICS,
+            ApiKeys.CREATE_PARTITIONS,
+            ApiKeys.ALTER_CONFIGS,
+            ApiKeys.INCREMENTAL_ALTER_CONFIGS,
+            ApiKeys.DELETE_RECORDS,
+            ApiKeys.ELECT_LEADERS,
+            ApiKeys.ALTER_PARTITION_REASSIGNMENTS,
+            ApiKeys.ALTER_USER_SCRAM_CREDENTIALS,
+            ApiKeys.CREATE_ACLS,
+            ApiKeys.DELETE_ACLS,
+            ApiKeys.ALTER_CLIENT_QUOTAS,
+            ApiKeys.WRITE_TXN_MARKERS,
+            ApiKeys.OFFSET_DELETE,
+            ApiKeys.DELETE_GROUPS);
 
     private final Map<ApiKeys, ApiHandler<AbstractRequest>> handlers = new EnumMap<>(ApiKeys.class);
     private final ApiVersionsHandler apiVersionsHandler;
@@ -83,7 +83,9 @@ ApiKeys.DELETE_GROUPS);
                 AccessRules.authorizeRequest(context.getPermissions(), request.apiKey());
             }
             if (ADMINISTRATIVE_CHANGES.contains(request.apiKey()) && context.clientConnection() != null) {
-                return context.connection().probeClient().thenComposeAsync(_ -> handler.handleRequest(context, request), context.loop());
+                return context.connection()
+                        .probeClient()
+                        .thenComposeAsync(_ -> handler.handleRequest(context, request), context.loop());
             }
             return handler.handleRequest(context, request);
         } catch (RuntimeException e) {

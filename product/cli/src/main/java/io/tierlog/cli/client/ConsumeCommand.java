@@ -1,6 +1,5 @@
 package io.tierlog.cli.client;
 
-import java.util.HashSet;
 import io.tierlog.cli.support.ClientCommand;
 import io.tierlog.cli.support.CommandException;
 import java.io.BufferedOutputStream;
@@ -11,6 +10,7 @@ import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -210,7 +210,9 @@ public final class ConsumeCommand extends ClientCommand {
                 if (!follow || position.timestamp() < 0 || record.timestamp() >= position.timestamp()) {
                     startedPartitions.add(partition);
                 }
-                if (startedPartitions.contains(partition) && printedCount < maxRecordCount && record.offset() < endOffsets.getOrDefault(partition, 0L)) {
+                if (startedPartitions.contains(partition)
+                        && printedCount < maxRecordCount
+                        && record.offset() < endOffsets.getOrDefault(partition, 0L)) {
                     if (keyBytes == null || Arrays.equals(keyBytes, record.key())) {
                         printer.printRecord(record);
                         printedCount++;

@@ -54,6 +54,7 @@ public final class ConsumerGroup implements Membership {
 
     private final GroupConfig config;
     private final StateBudget budget;
+    private final Clock clock;
     private final Deadlines deadlines;
     private final MemberIds memberIds;
     private final Supplier<MetadataImage> imageSupplier;
@@ -81,6 +82,7 @@ public final class ConsumerGroup implements Membership {
             String groupId) {
         this.config = config;
         this.budget = budget;
+        this.clock = clock;
         this.deadlines = deadlines;
         this.memberIds = memberIds;
         this.imageSupplier = imageSupplier;
@@ -102,11 +104,15 @@ public final class ConsumerGroup implements Membership {
                 reconciler);
     }
 
+    /** After NETWORK_EXCEPTION, the caller must close the connection of {@code origin}. */
     public ConsumerGroupHeartbeatResponseData handleHeartbeat(
             RequestOrigin origin, ConsumerGroupHeartbeatRequestData request) {
         HeartbeatMessages.validateRequest(request, origin.version());
+        checkConnection(origin, request.memberId());
         if (request.memberEpoch() < 0) {
-            leaveGroup(members.requireMember(request.memberId(), request.instanceId()), request.memberEpoch());
+            ConsumerMember leavingMember = members.requireMember(request.memberId(), request.instanceId());
+            leavingMember.connectionNanos = origin.connectionNanos();
+            leaveGroup(leavingMember, request.memberEpoch());
             return new ConsumerGroupHeartbeatResponseData()
                     .setMemberId(request.memberId())
                     .setMemberEpoch(request.memberEpoch());
@@ -115,6 +121,7 @@ public final class ConsumerGroup implements Membership {
         Set<PartitionId> reportedPartitions = HeartbeatMessages.readOwnedPartitions(request, imageSupplier.get());
         ConsumerMember member =
                 joining ? joinGroup(origin, request) : requireCurrentMember(request, reportedPartitions);
+        member.connectionNanos = origin.connectionNanos();
         boolean changed = updateMember(member, request) || joining;
         if (member.isUnresponsive() && member.epoch < targets.getAssignmentEpoch()) {
             // The targets may have been computed without it.
@@ -200,6 +207,7 @@ public final class ConsumerGroup implements Membership {
         }
         setSubscription(member, entry);
         member.restoreState(record);
+        member.connectionNanos = clock.getMonotonicNanos();
         enforceLoadLimit();
     }
 
@@ -353,6 +361,16 @@ public final class ConsumerGroup implements Membership {
                 removeMemberFromMemory(member);
             }
             targets.clearPartitionCounts();
+        }
+    }
+
+    /** Refuses a heartbeat that may have been delayed on a connection that its member has since replaced. */
+    private void checkConnection(RequestOrigin origin, String memberId) {
+        ConsumerMember member = members.findMember(memberId);
+        if (member != null && origin.connectionNanos() < member.connectionNanos) {
+            throw new RequestException(
+                    Errors.NETWORK_EXCEPTION,
+                    "memberId=%s may have sent later heartbeats on a newer connection".formatted(memberId));
         }
     }
 

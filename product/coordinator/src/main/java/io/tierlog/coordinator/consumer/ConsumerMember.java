@@ -48,6 +48,9 @@ final class ConsumerMember {
     int rebalanceTimeoutMs;
     int epoch;
 
+    /** The accept time of the connection of the last heartbeat. An earlier coordinator may have had one on any connection before the load. */
+    long connectionNanos;
+
     /** The epoch that the member had reported when it got {@link #epoch}; it reports that again if the response was lost. */
     int acknowledgedEpoch;
 

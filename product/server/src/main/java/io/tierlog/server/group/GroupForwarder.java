@@ -100,8 +100,10 @@ public final class GroupForwarder implements ApiHandler<AbstractRequest> {
         link.pendingRequests.put(requestId, pending);
         link.connection.send(frame);
         return pending.response().whenComplete((_, failure) -> {
-            if (failure != null && pending.apiKey() == ApiKeys.OFFSET_COMMIT) {
-                // The commit may still arrive. The coordinator orders it before the next one only if that has a newer
+            if (failure != null
+                    && (pending.apiKey() == ApiKeys.OFFSET_COMMIT
+                            || pending.apiKey() == ApiKeys.CONSUMER_GROUP_HEARTBEAT)) {
+                // The request may still arrive. The coordinator orders it before the next one only if that has a newer
                 // connection.
                 context.connection().closeChannel();
             }

@@ -1,5 +1,6 @@
 package io.tierlog.server.group;
 
+import io.tierlog.common.RequestException;
 import io.tierlog.coordinator.GroupCoordinator;
 import io.tierlog.coordinator.membership.RequestOrigin;
 import io.tierlog.server.api.RequestContext;
@@ -11,6 +12,7 @@ import org.apache.kafka.common.message.HeartbeatResponseData;
 import org.apache.kafka.common.message.JoinGroupResponseData;
 import org.apache.kafka.common.message.LeaveGroupResponseData;
 import org.apache.kafka.common.message.SyncGroupResponseData;
+import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.ConsumerGroupHeartbeatRequest;
 import org.apache.kafka.common.requests.HeartbeatRequest;
 import org.apache.kafka.common.requests.JoinGroupRequest;
@@ -47,7 +49,7 @@ public final class MembershipHandlers {
     public CompletableFuture<ConsumerGroupHeartbeatResponseData> handleConsumerHeartbeat(
             RequestContext context, ConsumerGroupHeartbeatRequest request) {
         // The request's own error response omits the message, which the consumer shows to its user.
-        return GroupRequests.runForEach(
+        CompletableFuture<ConsumerGroupHeartbeatResponseData> outcome = GroupRequests.runForEach(
                         context,
                         List.of(request.data()),
                         data -> {
@@ -63,6 +65,12 @@ public final class MembershipHandlers {
                                 .setErrorCode(code)
                                 .setErrorMessage(message))
                 .thenApply(List::getFirst);
+        return context.closeIfAbandoned(outcome.thenApply(response -> {
+            if (response.errorCode() == Errors.NETWORK_EXCEPTION.code()) {
+                throw new RequestException(Errors.NETWORK_EXCEPTION, response.errorMessage());
+            }
+            return response;
+        }));
     }
 
     private GroupCoordinator accessGroup(RequestContext context, String groupId) {
@@ -75,6 +83,7 @@ public final class MembershipHandlers {
                 context.header().clientId(),
                 "/" + context.getRequester().address(),
                 context.getVersion(),
-                name -> context.getPermissions().allowsTopic(name, AclOperation.DESCRIBE));
+                name -> context.getPermissions().allowsTopic(name, AclOperation.DESCRIBE),
+                context.connectionNanos());
     }
 }

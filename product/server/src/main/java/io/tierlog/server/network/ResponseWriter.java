@@ -134,7 +134,8 @@ public final class ResponseWriter implements Writable {
     /** Omits the first byte of the first frame's size, if there is a frame; throws unless that byte is 0. */
     void skipLeadingZero() {
         if (fields.isReadable() && fields.readByte() != 0) {
-            throw new IllegalStateException("A response with sizeBytes=%d exceeds the 16 MiB that can follow a probe".formatted(getSizeBytes()));
+            throw new IllegalStateException("A response with sizeBytes=%d exceeds the 16 MiB that can follow a probe"
+                    .formatted(getSizeBytes()));
         }
     }
 

@@ -54,7 +54,8 @@ public final class OperatorDispatcher {
         return writer -> writer.writeByteArray(encoded);
     }
 
-    private CompletableFuture<?> handleRequest(ClientConnection connection, Permissions permissions, short version, byte[] body) {
+    private CompletableFuture<?> handleRequest(
+            ClientConnection connection, Permissions permissions, short version, byte[] body) {
         OperatorRequest<?> request = OperatorProtocol.decodeRequest(version, body, operation -> {
             if (requiresAuthentication) {
                 AccessRules.authorizeOperatorRequest(permissions, operation);
@@ -67,7 +68,17 @@ public final class OperatorDispatcher {
 
     private static boolean isChange(OperatorRequest<?> request) {
         return switch (request) {
-            case OperatorRequest.UndeleteTopic _, OperatorRequest.PurgeTopic _, OperatorRequest.CompletePurge _, OperatorRequest.CreateHold _, OperatorRequest.DeleteHold _, OperatorRequest.EnableDeletion _, OperatorRequest.SetBrokerDrained _, OperatorRequest.UnregisterBroker _, OperatorRequest.RecoverPartition _, OperatorRequest.DiscardObject _, OperatorRequest.DiscardTail _ -> true;
+            case OperatorRequest.UndeleteTopic _,
+                    OperatorRequest.PurgeTopic _,
+                    OperatorRequest.CompletePurge _,
+                    OperatorRequest.CreateHold _,
+                    OperatorRequest.DeleteHold _,
+                    OperatorRequest.EnableDeletion _,
+                    OperatorRequest.SetBrokerDrained _,
+                    OperatorRequest.UnregisterBroker _,
+                    OperatorRequest.RecoverPartition _,
+                    OperatorRequest.DiscardObject _,
+                    OperatorRequest.DiscardTail _ -> true;
             case OperatorRequest.Flush flush -> flush.stopWrites();
             default -> false;
         };

@@ -87,9 +87,13 @@ class ConsumeCommandTest {
         long startMs = startTime.toEpochMilli();
         Path output = directory.resolve("stdout");
         try (var producer = clients.createProducer(Map.of())) {
-            producer.send(new ProducerRecord<>("pending", 1, startMs, null, "started")).get();
+            producer.send(new ProducerRecord<>("pending", 1, startMs, null, "started"))
+                    .get();
             Process process = Programs.createTierlogProcess(
-                            "consume", "--topic=pending", "--follow", "--from=" + startTime,
+                            "consume",
+                            "--topic=pending",
+                            "--follow",
+                            "--from=" + startTime,
                             "--bootstrap-server=" + CLUSTER.getBootstrapServers())
                     .redirectOutput(output.toFile())
                     .start();
@@ -101,7 +105,8 @@ class ConsumeCommandTest {
             producer.send(new ProducerRecord<>("pending", 0, startMs - 1, null, "last"));
         }
 
-        Conditions.waitUntil("the last record is printed", () -> Files.readAllLines(output).contains("last"));
+        Conditions.waitUntil(
+                "the last record is printed", () -> Files.readAllLines(output).contains("last"));
         assertThat(Files.readAllLines(output)).containsExactly("started", "first", "last");
     }
 

@@ -3,19 +3,19 @@ package io.tierlog.systemtests.clients;
 import static io.tierlog.simulatedio.ExpectedFailures.assertPromise;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.apache.kafka.clients.admin.OffsetSpec;
-import org.apache.kafka.clients.admin.NewPartitionReassignment;
-import org.apache.kafka.clients.admin.Admin;
-import io.tierlog.systemtests.harness.Conditions;
-import java.util.Optional;
-import java.io.IOException;
 import io.tierlog.simulatedio.ExpectedFailure;
+import io.tierlog.systemtests.harness.Conditions;
 import io.tierlog.systemtests.harness.Programs;
 import io.tierlog.systemtests.harness.TestClients;
 import io.tierlog.systemtests.harness.TestCluster;
+import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.NewPartitionReassignment;
 import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.Tag;
@@ -31,23 +31,35 @@ class KafkaJsIssuesTest {
     final TestCluster cluster = new TestCluster().setControllerCount(1).setBrokerCount(1);
 
     @Test
-    @ExpectedFailure(value = "KafkaJS does not retry a partition on a broker that has already answered the same send()", timingDependent = true)
+    @ExpectedFailure(
+            value = "KafkaJS does not retry a partition on a broker that has already answered the same send()",
+            timingDependent = true)
     void storesEveryRecordOfAResolvedSendAfterALeaderChange() throws Exception {
         TestClients clients = cluster.setBrokerCount(2).start();
         clients.createTopic(new NewTopic(PARTITION.topic(), Map.of(0, List.of(1), 1, List.of(2))));
         Process process = ClientProgram.KAFKAJS
-                .createProcess("send", Map.of("bootstrap.servers", cluster.getBootstrapServers()), Map.of("topic", PARTITION.topic()))
+                .createProcess(
+                        "send",
+                        Map.of("bootstrap.servers", cluster.getBootstrapServers()),
+                        Map.of("topic", PARTITION.topic()))
                 .redirectError(ProcessBuilder.Redirect.DISCARD)
                 .start();
         cluster.addResource(process::destroyForcibly);
         sendLine(process, "before");
         Admin admin = clients.getAdmin();
-        admin.alterPartitionReassignments(Map.of(PARTITION, Optional.of(new NewPartitionReassignment(List.of(2))))).all().get();
-        Conditions.waitUntil("the partition has moved", () -> admin.listPartitionReassignments().reassignments().get().isEmpty());
+        admin.alterPartitionReassignments(Map.of(PARTITION, Optional.of(new NewPartitionReassignment(List.of(2)))))
+                .all()
+                .get();
+        Conditions.waitUntil(
+                "the partition has moved",
+                () -> admin.listPartitionReassignments().reassignments().get().isEmpty());
 
         sendLine(process, "after");
 
-        long endOffset = admin.listOffsets(Map.of(PARTITION, OffsetSpec.latest())).partitionResult(PARTITION).get().offset();
+        long endOffset = admin.listOffsets(Map.of(PARTITION, OffsetSpec.latest()))
+                .partitionResult(PARTITION)
+                .get()
+                .offset();
         assertPromise(() -> assertThat(endOffset).isGreaterThanOrEqualTo(2));
     }
 

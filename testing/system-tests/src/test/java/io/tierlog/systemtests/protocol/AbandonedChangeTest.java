@@ -7,8 +7,6 @@ import io.tierlog.server.operator.OperatorClient;
 import io.tierlog.server.operator.OperatorProtocol;
 import io.tierlog.server.operator.OperatorRequest;
 import io.tierlog.systemtests.harness.TestCluster;
-import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
 import org.apache.kafka.clients.admin.Admin;
@@ -51,14 +49,22 @@ class AbandonedChangeTest {
         var resource = new IncrementalAlterConfigsRequestData.AlterConfigsResource()
                 .setResourceType(ConfigResource.Type.TOPIC.id())
                 .setResourceName("retained");
-        resource.configs().add(new IncrementalAlterConfigsRequestData.AlterableConfig().setName("retention.ms").setValue("1000"));
+        resource.configs()
+                .add(new IncrementalAlterConfigsRequestData.AlterableConfig()
+                        .setName("retention.ms")
+                        .setValue("1000"));
         var request = new IncrementalAlterConfigsRequestData();
         request.resources().add(resource);
 
         sendAbandonedFrame(RawConnection.encodeRequest(request, 1, 1));
 
         ConfigResource topic = new ConfigResource(ConfigResource.Type.TOPIC, "retained");
-        assertThat(admin.describeConfigs(List.of(topic)).all().get().get(topic).get("retention.ms").value())
+        assertThat(admin.describeConfigs(List.of(topic))
+                        .all()
+                        .get()
+                        .get(topic)
+                        .get("retention.ms")
+                        .value())
                 .isNotEqualTo("1000");
     }
 

@@ -108,6 +108,22 @@ class DelayedRequestTest {
         }
     }
 
+    @ParameterizedTest
+    @CsvSource({"BROKER,0", "BROKER,-1", "READER,0", "READER,-1"})
+    void refusesDelayedJoinOrLeave(NodeName.Kind nodeKind, int delayedEpoch) throws Exception {
+        String groupId = "heartbeat-" + nodeKind + delayedEpoch;
+        try (RawConnection abandoned = openConnection(nodeKind)) {
+            joinGroup(abandoned, groupId);
+            try (RawConnection current = openConnection(nodeKind)) {
+                int epoch = joinGroup(current, groupId);
+
+                assertThatThrownBy(() -> abandoned.call(createJoin(groupId).setMemberEpoch(delayedEpoch), 1))
+                        .isInstanceOf(EOFException.class);
+                assertThat(commitOffset(current, groupId, epoch, 0, 30)).isEqualTo(Errors.NONE);
+            }
+        }
+    }
+
     @Test
     void acceptsCommitsOfDifferentPartitionsFromClientsWithEqualIds() throws Exception {
         try (RawConnection first = openConnection(NodeName.Kind.BROKER);
@@ -257,14 +273,16 @@ class DelayedRequestTest {
         return new RawConnection(CLUSTER.getLayout().getAddress(CLUSTER.listNodes(nodeKind)[0]));
     }
 
+    private static ConsumerGroupHeartbeatRequestData createJoin(String groupId) {
+        return new ConsumerGroupHeartbeatRequestData()
+                .setGroupId(groupId)
+                .setMemberId("member")
+                .setRebalanceTimeoutMs(300_000)
+                .setSubscribedTopicNames(List.of(TOPIC));
+    }
+
     private static int joinGroup(RawConnection connection, String groupId) throws IOException {
-        ConsumerGroupHeartbeatResponseData response = connection.call(
-                new ConsumerGroupHeartbeatRequestData()
-                        .setGroupId(groupId)
-                        .setMemberId("member")
-                        .setRebalanceTimeoutMs(300_000)
-                        .setSubscribedTopicNames(List.of(TOPIC)),
-                1);
+        ConsumerGroupHeartbeatResponseData response = connection.call(createJoin(groupId), 1);
         assertThat(response.memberEpoch()).isPositive();
         return response.memberEpoch();
     }
