@@ -41,6 +41,7 @@ public final class Controller {
     private static final Logger LOG = LoggerFactory.getLogger(Controller.class);
     private static final long STATUS_INTERVAL_NANOS = Duration.ofSeconds(1).toNanos();
     private static final long CONNECTION_TIMEOUT_NANOS = Duration.ofSeconds(10).toNanos();
+    private static final long CLIENT_SILENCE_NANOS = Duration.ofSeconds(5).toNanos();
     private static final int WAIT_LOG_STATUS_COUNT = 10;
     private static final Duration LEADERSHIP_RESTART_DELAY = Duration.ofMillis(20);
 
@@ -60,6 +61,7 @@ public final class Controller {
     private final Set<BrokerConnection> connections = new LinkedHashSet<>();
     private volatile ControllerState state = ControllerState.EMPTY;
     private volatile boolean announced;
+    private volatile int clientCount;
     private volatile @Nullable String haltReason;
     private @Nullable ActiveController activeController;
     private long leaderTerm = ConsensusLog.NOT_LEADER;
@@ -115,6 +117,11 @@ public final class Controller {
         return announced;
     }
 
+    /** Returns the number of brokers and readers that have recently sent a frame; 0 after a halt. Thread-safe. */
+    public int getClientCount() {
+        return haltReason == null ? clientCount : 0;
+    }
+
     /** Returns why this controller has halted, or null. Thread-safe. */
     public @Nullable String getHaltReason() {
         return haltReason;
@@ -139,6 +146,9 @@ public final class Controller {
         loop.schedule(RunningClock.TICK_INTERVAL, this::handleTick);
         runningClock.recordTick();
         long nowNanos = runningClock.getRunningNanos();
+        clientCount = (int) connections.stream()
+                .filter(connection -> nowNanos - connection.lastFrameNanos < CLIENT_SILENCE_NANOS)
+                .count();
         if (nowNanos - lastStatusNanos >= STATUS_INTERVAL_NANOS) {
             lastStatusNanos = nowNanos;
             List.copyOf(connections).stream()

@@ -60,6 +60,7 @@ public final class ControllerProcess implements AutoCloseable {
             }
             ClusterMetrics.registerMetrics(environment.metrics(), process.controller);
             process.log.setAuditRecorder(process.controller::recordAction);
+            process.log.setClientCounter(process.controller::getClientCount);
             process.controller.start();
             http.setReadinessCheck(process::checkReadiness);
             return process;

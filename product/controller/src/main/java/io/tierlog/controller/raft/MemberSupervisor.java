@@ -29,7 +29,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Owns this controller's {@link RatisMember}. A thread samples the other controllers until this one is a member that has
  * caught up: it opens the vote gate, or gives an empty, damaged or replaced directory a new peer id and has the leader
- * add it. Afterwards it replaces a damaged snapshot. Thread-safe.
+ * add it. Afterwards it replaces a damaged snapshot, and runs {@link LeaderPlacement}. Thread-safe.
  */
 final class MemberSupervisor {
     private static final Logger LOG = LoggerFactory.getLogger(MemberSupervisor.class);
@@ -40,6 +40,7 @@ final class MemberSupervisor {
     private final RaftConfig config;
     private final RaftDirectory directory;
     private final PeerClient client;
+    private final LeaderPlacement placement;
     private final Runnable leadershipListener;
     private final Thread thread =
             Thread.ofPlatform().name("raft-supervisor").daemon().unstarted(this::superviseMember);
@@ -51,7 +52,13 @@ final class MemberSupervisor {
     private boolean newlyRestored;
 
     /** {@code leadershipListener} runs on any thread, whenever the member's leadership may have changed. */
-    MemberSupervisor(NodeEnvironment environment, RaftConfig config, PeerClient client, Runnable leadershipListener) {
+    MemberSupervisor(
+            NodeEnvironment environment,
+            RaftConfig config,
+            PeerClient client,
+            LeaderPlacement placement,
+            Runnable leadershipListener) {
+        this.placement = placement;
         this.environment = environment;
         this.config = config;
         this.directory = new RaftDirectory(environment.disk(), config.dataDirectory());
@@ -171,7 +178,9 @@ final class MemberSupervisor {
                 Thread.sleep(SAMPLE_INTERVAL);
             }
             while (!stopRequested) {
-                Objects.requireNonNull(member).replaceDamagedSnapshot();
+                RatisMember voter = Objects.requireNonNull(member);
+                voter.replaceDamagedSnapshot();
+                placement.checkLeadership(voter);
                 Thread.sleep(config.electionTimeout());
             }
         } catch (InterruptedException | IOException | RuntimeException e) {

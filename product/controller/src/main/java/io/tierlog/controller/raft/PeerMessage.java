@@ -26,6 +26,12 @@ sealed interface PeerMessage {
 
     record Report(MemberReport report) implements PeerMessage {}
 
+    /** Answered by {@link ClientCount}. */
+    record GetClientCount() implements PeerMessage {}
+
+    /** The number of brokers and readers that are connected to a controller; 0 if it could not become the leader. */
+    record ClientCount(int count) implements PeerMessage {}
+
     /** Requests that the leader add the sender's new peer id. This and the following requests are answered by {@link Done}. */
     record Join(int nodeId) implements PeerMessage {}
 

@@ -17,6 +17,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -41,6 +42,7 @@ public final class RatisConsensusLog implements ConsensusLog, AutoCloseable {
     private final MemberSupervisor supervisor;
     private volatile @Nullable StateMachine stateMachine;
     private volatile Function<AuditAction, CompletableFuture<Void>> auditRecorder = _ -> CompletableFuture.allOf();
+    private volatile IntSupplier clientCounter = () -> 0;
 
     // Owned by the loop.
     private long publishedTerm = NOT_LEADER;
@@ -53,7 +55,10 @@ public final class RatisConsensusLog implements ConsensusLog, AutoCloseable {
         PeerClient client = new PeerClient(environment, loop, REPORT_TIMEOUT);
         this.server = new PeerServer(loop, this::handleRequest);
         this.membershipChanger = new MembershipChanger(config, client);
-        this.supervisor = new MemberSupervisor(environment, config, client, this::publishLeadership);
+        // A timeout closes a connection, which must not be one that carries a snapshot.
+        LeaderPlacement placement =
+                new LeaderPlacement(new PeerClient(environment, loop, REPORT_TIMEOUT), () -> clientCounter.getAsInt());
+        this.supervisor = new MemberSupervisor(environment, config, client, placement, this::publishLeadership);
     }
 
     /** Makes an unused directory a member of a new quorum of all configured controllers. */
@@ -136,6 +141,11 @@ public final class RatisConsensusLog implements ConsensusLog, AutoCloseable {
         auditRecorder = recorder;
     }
 
+    /** Sets the thread-safe source of the number of connected brokers and readers. */
+    public void setClientCounter(IntSupplier counter) {
+        clientCounter = counter;
+    }
+
     public MemberReport createReport() {
         return supervisor.createReport();
     }
@@ -164,6 +174,10 @@ public final class RatisConsensusLog implements ConsensusLog, AutoCloseable {
     private PeerMessage handleRequest(PeerMessage request, String callerHost) throws IOException {
         if (request instanceof PeerMessage.GetReport) {
             return new PeerMessage.Report(createReport());
+        }
+        if (request instanceof PeerMessage.GetClientCount) {
+            return new PeerMessage.ClientCount(
+                    hasCaughtUp() && findWaitReason() == null ? clientCounter.getAsInt() : 0);
         }
         RatisMember currentMember = supervisor.getMember();
         if (request instanceof PeerMessage.FenceTerms(long term)) {

@@ -42,6 +42,7 @@ final class RaftTestNode implements ConsensusLog.StateMachine {
     volatile Predicate<String> holdCondition = _ -> false;
 
     volatile boolean hasHeldCall;
+    volatile int clientCount;
     final AtomicInteger capturedSnapshotCount = new AtomicInteger();
 
     /** The encoding of a snapshot waits for this. */
@@ -95,6 +96,7 @@ final class RaftTestNode implements ConsensusLog.StateMachine {
                         environment.metrics(),
                         environment.fatalErrorHandler()),
                 config);
+        log.setClientCounter(() -> clientCount);
         log.start(this);
     }
 
