@@ -11,6 +11,8 @@ import java.io.BufferedOutputStream;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -25,10 +27,8 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
-import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.header.internals.RecordHeaders;
 import org.apache.kafka.common.record.internal.ControlRecordType;
-import org.apache.kafka.common.record.internal.FileRecords;
 import org.apache.kafka.common.record.internal.Record;
 import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.utils.Utils;
@@ -133,21 +133,24 @@ public final class ExportCommand extends ClientCommand {
     private boolean visitCopy(OperatorClient client, Copy copy, BatchVisitor visitor, Consumer<String> warningSink)
             throws IOException {
         Path file = Files.createTempFile("tierlog-export-", ".log");
-        long intactBytes = 0;
-        try {
+        try (FileChannel channel = FileChannel.open(file);
+                Arena arena = Arena.ofConfined()) {
             downloadCopy(client, copy, file);
-            try (FileRecords records = FileRecords.open(file.toFile(), false)) {
-                for (RecordBatch batch : records.batches()) {
-                    if (batch.isValid()) {
-                        intactBytes += batch.sizeInBytes();
-                        visitor.visitBatch(batch);
-                    }
-                }
-            } catch (KafkaException e) {
-                warningSink.accept("Warning: the rest of %s on broker %d is unreadable: %s"
-                        .formatted(copy.name(), copy.broker().brokerId(), e.getMessage()));
+            var batches = new RetainedBatches(
+                    copy.name(),
+                    channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size(), arena)
+                            .asByteBuffer());
+            for (RecordBatch batch = batches.readNextBatch(); batch != null; batch = batches.readNextBatch()) {
+                visitor.visitBatch(batch);
             }
-            return intactBytes == Files.size(file);
+            if (batches.getSkippedBytes() > 0) {
+                warningSink.accept("Warning: %d bytes of %s on broker %d are damaged, and were skipped"
+                        .formatted(
+                                batches.getSkippedBytes(),
+                                copy.name(),
+                                copy.broker().brokerId()));
+            }
+            return batches.getSkippedBytes() == 0;
         } finally {
             Files.delete(file);
         }

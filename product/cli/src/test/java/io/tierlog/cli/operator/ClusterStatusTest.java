@@ -154,8 +154,8 @@ class ClusterStatusTest {
     void allowsNoEmptyBrokerDirectoryWhileAnObjectIsDamaged() {
         var tiering = new TieringStatus(0, 0, 10_000, 0, false, -1, null, -1, false, List.of("key"), 0);
         List<BrokerEntry> brokers = List.of(
-                new BrokerEntry(1, new Endpoint("127.0.0.1", 9092), null, Status.ACTIVE, null),
-                new BrokerEntry(2, new Endpoint("127.0.0.1", 9093), null, Status.FENCED, null));
+                new BrokerEntry(1, new Endpoint("127.0.0.1", 9092), null, Status.ACTIVE, null, false),
+                new BrokerEntry(2, new Endpoint("127.0.0.1", 9093), null, Status.FENCED, null, false));
 
         ClusterStatus status = ClusterStatus.joinDescriptions(
                 new ClusterDescription(new UUID(2, 2), 0, NOW_MS, 0, 1, true, List.of(), brokers, List.of(), List.of()),
@@ -181,8 +181,29 @@ class ClusterStatusTest {
                 .doesNotContain("is allowed");
     }
 
+    @Test
+    void allowsNoEmptyBrokerDirectoryWhileASegmentIsDamaged() {
+        var replica = new ReplicaStatus(new PartitionId(TOPIC_ID, 0), true, 0, 90, 100, 3000, 1000, 0, 1, 8, 9);
+        var leader = new BrokerDescription(
+                1,
+                20_000,
+                8000,
+                describeBroker(0, false).tiering(),
+                List.of(replica),
+                List.of(),
+                List.of(),
+                new TreeMap<>());
+
+        assertThat(findDiskAdvice(List.of(), List.of(), leader)).contains("Do not erase", "damaged");
+    }
+
     /** Returns the advice for the stopped broker 2, while broker 1 leads a partition with these ranges. */
     private static String findDiskAdvice(List<OffsetRange> gaps, List<OffsetRange> damagedRanges) {
+        return findDiskAdvice(gaps, damagedRanges, describeBroker(0, false));
+    }
+
+    private static String findDiskAdvice(
+            List<OffsetRange> gaps, List<OffsetRange> damagedRanges, BrokerDescription leader) {
         var partition = new PartitionEntry(
                 0,
                 1,
@@ -209,11 +230,11 @@ class ClusterStatusTest {
                 true,
                 List.of(),
                 List.of(
-                        new BrokerEntry(1, new Endpoint("127.0.0.1", 9092), null, Status.ACTIVE, null),
-                        new BrokerEntry(2, new Endpoint("127.0.0.1", 9093), null, Status.FENCED, null)),
+                        new BrokerEntry(1, new Endpoint("127.0.0.1", 9092), null, Status.ACTIVE, null, false),
+                        new BrokerEntry(2, new Endpoint("127.0.0.1", 9093), null, Status.FENCED, null, false)),
                 List.of(new TopicEntry("events", TOPIC_ID, false, List.of(partition), null)),
                 List.of());
-        return ClusterStatus.joinDescriptions(cluster, Map.of(1, describeBroker(0, false)), Map.of())
+        return ClusterStatus.joinDescriptions(cluster, Map.of(1, leader), Map.of())
                 .problems()
                 .getLast()
                 .action();
@@ -253,7 +274,7 @@ class ClusterStatusTest {
                         controllerReachable ? ControllerStatus.State.ACTIVE : ControllerStatus.State.HALTED,
                         controllerReachable ? null : "its log is old",
                         null)),
-                List.of(new BrokerEntry(1, new Endpoint("127.0.0.1", 9092), null, status, null)),
+                List.of(new BrokerEntry(1, new Endpoint("127.0.0.1", 9092), null, status, null, false)),
                 List.of(new TopicEntry("events", TOPIC_ID, false, List.of(partitions), null)),
                 List.of());
         return ClusterStatus.joinDescriptions(

@@ -21,8 +21,8 @@ class StatusAdviceTest {
 
     @Test
     void allowsNoEmptyBrokerDirectoryWhileAPartitionIsReadOnly() {
-        BrokerEntry removedReplica =
-                new BrokerEntry(3, new Endpoint("127.0.0.1", 9094), null, BrokerRegistration.Status.FENCED, null);
+        BrokerEntry removedReplica = new BrokerEntry(
+                3, new Endpoint("127.0.0.1", 9094), null, BrokerRegistration.Status.FENCED, null, false);
         PartitionEntry readOnlyPartition = new PartitionEntry(
                 0,
                 1,
@@ -74,6 +74,17 @@ class StatusAdviceTest {
                 .singleElement()
                 .asString()
                 .contains(ERASURE_ADVICE);
+    }
+
+    @Test
+    void allowsNoEmptyDirectoryForABrokerThatHasNotStartedSinceARestore() {
+        var broker =
+                new BrokerEntry(3, new Endpoint("127.0.0.1", 9094), null, BrokerRegistration.Status.FENCED, null, true);
+
+        assertThat(listActions(true, List.of(), List.of(broker), List.of()))
+                .singleElement()
+                .asString()
+                .contains("Do not erase", "restore");
     }
 
     private static List<String> listActions(

@@ -29,7 +29,7 @@ public final class Restoration {
     private static final int PRODUCER_ID_COUNTER_BITS = 48;
 
     /** Matches no process, so that every broker registers again. */
-    static final UUID NO_START_ID = new UUID(0, 0);
+    public static final UUID NO_START_ID = new UUID(0, 0);
 
     private Restoration() {}
 

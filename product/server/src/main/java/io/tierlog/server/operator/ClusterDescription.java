@@ -32,13 +32,14 @@ public record ClusterDescription(
         List<TopicEntry> topics,
         List<ReaderRegistration> readers) {
 
-    /** One broker; {@code address} is its Kafka listener. */
+    /** One broker; {@code address} is its Kafka listener. {@code awaitedSinceRestore} until its first start after a restore. */
     public record BrokerEntry(
             int brokerId,
             Endpoint address,
             @Nullable String rack,
             BrokerRegistration.Status status,
-            @Nullable DemotionCause demotionCause) {}
+            @Nullable DemotionCause demotionCause,
+            boolean awaitedSinceRestore) {}
 
     /** One topic with its partitions in index order. */
     public record TopicEntry(

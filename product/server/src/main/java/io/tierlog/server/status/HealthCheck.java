@@ -31,22 +31,28 @@ final class HealthCheck {
 
     private final List<Topic> topics;
     private final boolean controllerReachable;
-    private final boolean hasDamagedObjects;
+    private final boolean hasDamage;
+    private final List<Integer> awaitedBrokerIds;
     private final List<Problem> problems = new ArrayList<>();
 
-    private HealthCheck(List<Topic> topics, boolean controllerReachable, boolean hasDamagedObjects) {
-        this.hasDamagedObjects = hasDamagedObjects;
-        this.controllerReachable = controllerReachable;
+    private HealthCheck(ClusterDescription cluster, List<Topic> topics, boolean hasDamage) {
+        this.hasDamage = hasDamage;
+        this.controllerReachable = cluster.controllerReachable();
+        this.awaitedBrokerIds = cluster.brokers().stream()
+                .filter(ClusterDescription.BrokerEntry::awaitedSinceRestore)
+                .map(ClusterDescription.BrokerEntry::brokerId)
+                .toList();
         this.topics = topics;
     }
 
     static List<Problem> findProblems(
             ClusterDescription cluster, List<Broker> brokers, Map<Integer, String> brokerErrors, List<Topic> topics) {
-        boolean hasDamagedObjects = brokers.stream()
+        boolean hasDamage = brokers.stream()
                 .map(Broker::usage)
-                .anyMatch(usage ->
-                        usage != null && !usage.tiering().damagedObjects().isEmpty());
-        HealthCheck check = new HealthCheck(topics, cluster.controllerReachable(), hasDamagedObjects);
+                .anyMatch(usage -> usage != null
+                        && (usage.damagedSegmentCount() > 0
+                                || !usage.tiering().damagedObjects().isEmpty()));
+        HealthCheck check = new HealthCheck(cluster, topics, hasDamage);
         if (!cluster.controllerReachable()) {
             check.problems.add(new Problem(
                     "The controllers are unreachable or have no quorum, so this report may be outdated",
@@ -115,10 +121,10 @@ final class HealthCheck {
     }
 
     /**
-     * Allows an empty directory only if every partition has a confirmed leader that answers, and no object is known to be damaged.
+     * Allows an empty directory only if every partition has a confirmed leader that answers, and no object or segment is known to be damaged.
      * A broker can hold records of a partition that it is no longer assigned to.
      */
-    private String describeDiskAdvice() {
+    private String describeDiskAdvice(int brokerId) {
         if (!controllerReachable) {
             return " with its disk. Do not erase it: without the controllers, nothing proves that other brokers hold its records.";
         }
@@ -130,8 +136,11 @@ final class HealthCheck {
             return " with its disk. Do not erase it: it may hold the only copy of records of " + formatExamples(names)
                     + ".";
         }
-        if (hasDamagedObjects) {
-            return " with its disk. Do not erase it: it may hold the only copy of the records of a damaged object.";
+        if (awaitedBrokerIds.contains(brokerId)) {
+            return " with its disk. Do not erase it: it has not started since the restore, and may hold topics that the snapshot lacks.";
+        }
+        if (hasDamage) {
+            return " with its disk. Do not erase it: it may hold the only copy of the records of a damaged object or segment.";
         }
         List<String> gapNames =
                 listPartitionNames(partition -> !partition.metadata().gaps().isEmpty());
@@ -177,7 +186,7 @@ final class HealthCheck {
                                     : " is down at ")
                             + broker.address()
                             + (error == null ? "" : ": " + error),
-                    "Check its process and its log, and start it again" + describeDiskAdvice()));
+                    "Check its process and its log, and start it again" + describeDiskAdvice(broker.brokerId())));
             return;
         }
         checkDemotion(name, broker.demotionCause());

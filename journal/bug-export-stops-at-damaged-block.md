@@ -1,0 +1,13 @@
+# `partition export` omitted the intact records after a damaged block
+
+**Found by** an independent tester (a model) of the fixes.
+
+**How it showed.** After one flipped bit in the last replica and a recovery, 892 intact records were in `retained/`, and none was exported.
+
+**Cause.** A retained copy has zeros in the place of a damaged compressed block, and the command stopped at the first invalid batch length.
+
+**Fix.** `RetainedBatches` searches for the next batch with a valid checksum, the segment's epoch and a later offset. The last two conditions exclude a batch that is the value of a record.
+
+**Test.** `RetainedBatchesTest`. It tests the new class, so it was not run without the fix; the tester's script failed before it.
+
+**Cost.** None.
