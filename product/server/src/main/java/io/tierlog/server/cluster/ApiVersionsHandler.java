@@ -37,6 +37,7 @@ public final class ApiVersionsHandler implements ApiHandler<ApiVersionsRequest> 
             throw new RequestException(
                     Errors.INVALID_REQUEST, "Invalid client software name, version or expected broker");
         }
+        context.connection().getSession().setSoftwareName(data.clientSoftwareName());
         // A client that reached another broker than its metadata names must bootstrap again.
         if (data.clusterId() != null
                 && (data.nodeId() != metadata.getBrokerId()

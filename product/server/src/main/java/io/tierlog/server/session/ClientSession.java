@@ -23,6 +23,7 @@ public final class ClientSession {
 
     private boolean loginStarted;
     private boolean usesRawMessages;
+    private boolean librdkafka;
     private @Nullable SaslExchange saslExchange;
     private @Nullable AccessControl permissionSource;
     private @Nullable Permissions permissions;
@@ -33,6 +34,15 @@ public final class ClientSession {
         this.policy = policy;
         this.host = host;
         this.userName = policy == null ? ANONYMOUS_USER_NAME : null;
+    }
+
+    /** Records the name from ApiVersions. Confluent's bindings replace librdkafka's with their own. */
+    public void setSoftwareName(String name) {
+        librdkafka = name.equals("librdkafka") || name.startsWith("confluent-kafka-");
+    }
+
+    public boolean isLibrdkafka() {
+        return librdkafka;
     }
 
     public boolean isAuthenticated() {

@@ -53,6 +53,7 @@ public final class TransactionHandlers {
     /** Answers an InitProducerId request that has a transactional id. */
     public CompletableFuture<InitProducerIdResponseData> initProducer(
             RequestContext context, InitProducerIdRequest request) {
+        OffsetsWatchdog.cancelTimer(context);
         InitProducerIdRequestData data = request.data();
         context.getPermissions().requireTransactionalId(data.transactionalId(), AclOperation.WRITE);
         ProducerIdentity expected = new ProducerIdentity(data.producerId(), data.producerEpoch());
@@ -71,6 +72,7 @@ public final class TransactionHandlers {
 
     public CompletableFuture<AddPartitionsToTxnResponseData> addPartitions(
             RequestContext context, AddPartitionsToTxnRequest request) {
+        OffsetsWatchdog.cancelTimer(context);
         AddPartitionsToTxnRequestData data = request.data();
         context.getPermissions().requireTransactionalId(data.v3AndBelowTransactionalId(), AclOperation.WRITE);
         return metadata.refreshImageUnless(image -> data.v3AndBelowTopics().stream()
@@ -80,6 +82,7 @@ public final class TransactionHandlers {
 
     public CompletableFuture<AddOffsetsToTxnResponseData> addOffsets(
             RequestContext context, AddOffsetsToTxnRequest request) {
+        OffsetsWatchdog.cancelTimer(context);
         AddOffsetsToTxnRequestData data = request.data();
         context.getPermissions().requireTransactionalId(data.transactionalId(), AclOperation.WRITE);
         context.getPermissions().requireGroup(data.groupId(), AclOperation.READ);
@@ -93,10 +96,14 @@ public final class TransactionHandlers {
                         data.transactionalId(),
                         new ProducerIdentity(data.producerId(), data.producerEpoch()),
                         List.of(OffsetsTopic.findPartition(offsetsTopic, data.groupId())))
-                .thenApply(_ -> new AddOffsetsToTxnResponseData());
+                .thenApply(_ -> {
+                    context.loop().execute(() -> OffsetsWatchdog.startTimer(context));
+                    return new AddOffsetsToTxnResponseData();
+                });
     }
 
     public CompletableFuture<EndTxnResponseData> endTransaction(RequestContext context, EndTxnRequest request) {
+        OffsetsWatchdog.cancelTimer(context);
         EndTxnRequestData data = request.data();
         context.getPermissions().requireTransactionalId(data.transactionalId(), AclOperation.WRITE);
         return translateRefusal(
