@@ -10,7 +10,7 @@
 In an outage the commit takes effect, but gets `COORDINATOR_LOAD_IN_PROGRESS`, after which clients retry on the same connection.
 
 **Two failed versions.** With only that error, groups of Java consumers with automatic commits did not finish a rebalance in 120 s: the client repeats its last commit before it rejoins, up to `max.poll.interval.ms`.
-A member that must rejoin or apply an assignment therefore gets `REBALANCE_IN_PROGRESS`, and the next owner of the partition reads the commit that took effect. A second version decided that by the
+A member that must rejoin or apply an assignment therefore gets [an error that it does not retry](bug-rebalance-in-outage-stops-streams.md), and the next owner of the partition reads the commit that took effect. A second version decided that by the
 group's state, and failed too: a cooperative consumer starts its second round while the group is stable.
 
 **Test.** `LostTailIssuesTest.keepsAnOffsetCommitAsDurablyAsARecord` fails without the fix. `RemoteCommitTest` rebalances and reads with stock consumers of both protocols in an outage; it failed on both earlier versions.

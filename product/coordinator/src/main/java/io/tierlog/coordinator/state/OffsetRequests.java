@@ -73,13 +73,14 @@ public final class OffsetRequests {
 
     /** Like {@link #commitOffsets} without a producer, and waits for the bucket if one of the topics has {@code remote.ack.enable}. */
     public CompletableFuture<OffsetCommitResponseData> commitDurably(
-            OffsetCommitRequestData request, CommitSender sender, StateLog log) {
+            OffsetCommitRequestData request, CommitSender sender, StateLog log, Runnable uploadListener) {
         OffsetCommitResponseData response = commitOffsets(request, sender);
         if (request.topics().stream()
                 .map(topic -> findTopic(imageSupplier.get(), topic.topicId(), topic.name()))
                 .noneMatch(topic -> topic != null && topic.config().remoteAckEnabled())) {
             return CompletableFuture.completedFuture(response);
         }
+        uploadListener.run();
         return log.awaitCommit(true).handle((_, failure) -> {
             if (failure != null) {
                 throw new RequestException(
@@ -93,13 +94,14 @@ public final class OffsetRequests {
 
     /**
      * Returns an error after which a client keeps its connection. The Java consumer repeats its commit before a rebalance for as long
-     * as the error is retriable, so a rebalancing member gets one that is not.
+     * as the error is retriable, so a rebalancing member gets the one that its protocol reports as {@code CommitFailedException}.
      */
     private Errors selectUploadError(OffsetCommitRequestData request) {
         Membership membership = table.findMembership(request.groupId());
-        return membership != null && membership.isRebalancing(request.memberId())
-                ? Errors.REBALANCE_IN_PROGRESS
-                : Errors.COORDINATOR_LOAD_IN_PROGRESS;
+        if (membership == null || !membership.isRebalancing(request.memberId())) {
+            return Errors.COORDINATOR_LOAD_IN_PROGRESS;
+        }
+        return membership instanceof ConsumerGroup ? Errors.UNKNOWN_MEMBER_ID : Errors.ILLEGAL_GENERATION;
     }
 
     /** Commits the offsets at once or, if {@code sender} has a producer, stages them for its open transaction. */

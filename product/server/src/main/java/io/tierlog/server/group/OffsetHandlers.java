@@ -56,8 +56,11 @@ public final class OffsetHandlers {
         OffsetCommitRequestData data = request.data();
         GroupCoordinator coordinator = access.accessGroup(context, data.groupId(), AclOperation.READ);
         CommitSender sender = GroupRequests.createSender(context);
-        return context.closeIfAbandoned(
-                commitAllowedTopics(context, data, allowed -> coordinator.commitOffsets(allowed, sender)));
+        Runnable uploadListener = context.clientConnection() == null
+                ? () -> {}
+                : context.connection().createAppliedListener();
+        return context.closeIfAbandoned(commitAllowedTopics(
+                context, data, allowed -> coordinator.commitOffsets(allowed, sender, uploadListener)));
     }
 
     /** Answers TxnOffsetCommit. */

@@ -5,6 +5,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.tierlog.common.io.EventLoop;
 import io.tierlog.server.session.ClientSession;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -17,7 +18,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * One client connection. Consecutive Produce requests run concurrently; any other request runs alone. Responses are
+ * One client connection. Consecutive Produce requests run concurrently, and so do commits and heartbeats behind a commit that awaits
+ * the bucket; any other request runs alone. Responses are
  * written in request order, once per loop iteration. Owned by its current shard.
  */
 public final class ClientConnection {
@@ -42,6 +44,11 @@ public final class ClientConnection {
     private static final int SETUP_REQUEST_COUNT = 10;
 
     private static final int READINESS_INTERVAL_MS = 10;
+
+    /** Bounds the group requests that run concurrently. They are not charged to the request budget. */
+    private static final int MAX_GROUP_REQUEST_COUNT = 128;
+
+    private static final int MAX_GROUP_REQUEST_BYTES = 64 << 10;
 
     private final Channel channel;
     private final InetSocketAddress remoteAddress;
@@ -199,6 +206,21 @@ public final class ClientConnection {
         return result;
     }
 
+    /**
+     * Returns a task, for any thread, which reports that the running request has taken effect and that only its response is delayed.
+     * The following commits and heartbeats can then start.
+     */
+    public Runnable createAppliedListener() {
+        Exchange exchange = exchanges.getLast();
+        EventLoop loop = shard.getEventLoop();
+        return () -> loop.execute(() -> {
+            if (!exchange.isComplete()) {
+                exchange.isApplied = true;
+                scheduleFlush();
+            }
+        });
+    }
+
     @Override
     public String toString() {
         return remoteAddress.toString();
@@ -340,7 +362,7 @@ public final class ClientConnection {
             boolean skipsPacer = hasTurn;
             while ((frameBytes = frames.getCompleteFrameBytes()) != FrameReader.INCOMPLETE) {
                 boolean isSlow = admission.classifyFrame(frameBytes) && frames.isProduceFrame();
-                if (!canStartRequest() || (!skipsPacer && !passesPacer(isSlow))) {
+                if (!canStartRequest(frameBytes) || (!skipsPacer && !passesPacer(isSlow))) {
                     break;
                 }
                 skipsPacer = false;
@@ -364,7 +386,7 @@ public final class ClientConnection {
         memory.setInputBytes(shard.getRequestBudget(), frames.getUnreservedBytes());
     }
 
-    private boolean canStartRequest() {
+    private boolean canStartRequest(int frameBytes) {
         if (!shard.getProcessor().isReady()) {
             throttleRequests(READINESS_INTERVAL_MS);
         }
@@ -372,10 +394,21 @@ public final class ClientConnection {
             return false;
         }
         return exchanges.isEmpty()
+                || canStartGroupRequest(frameBytes)
                 || (frames.isProduceFrame()
                         && exchanges.getLast().allowsPipelining()
                         && exchanges.size() < limits.maxRequestCount()
                         && memory.getInFlightBytes() < limits.maxRequestBytes());
+    }
+
+    /** Otherwise a consumer's asynchronous commits would take one upload each, and its heartbeats would queue behind them. */
+    private boolean canStartGroupRequest(int frameBytes) {
+        return exchanges.getFirst().isApplied
+                && (exchanges.getLast().isApplied || exchanges.getLast().isComplete())
+                && frames.isCommitOrHeartbeatFrame()
+                && exchanges.size() < MAX_GROUP_REQUEST_COUNT
+                && exchanges.stream().mapToLong(exchange -> exchange.frameBytes).sum() + frameBytes
+                        <= MAX_GROUP_REQUEST_BYTES;
     }
 
     private boolean passesPacer(boolean isSlowProduce) {
@@ -396,6 +429,7 @@ public final class ClientConnection {
         try {
             short apiKey = frame.getShort(frame.readerIndex());
             Exchange exchange = shard.getProcessor().parseRequest(this, frame);
+            exchange.frameBytes = frameBytes;
             // Other requests can wait for as long as their client chooses, so they must not hold the producers' budget.
             if (isProduce) {
                 exchange.chargedBytes = frameBytes + ConnectionMemory.TRACKING_BYTES;

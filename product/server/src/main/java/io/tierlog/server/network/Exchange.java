@@ -7,6 +7,10 @@ public abstract class Exchange {
     private final ClientConnection connection;
     private boolean complete;
     int chargedBytes;
+    int frameBytes;
+
+    /** See {@link ClientConnection#createAppliedListener}. */
+    boolean isApplied;
 
     /** The memory of a frame that took several reads, which is released with the response. */
     FrameBudget.@Nullable Reservation reservation;

@@ -100,8 +100,19 @@ final class FrameReader {
 
     /** Returns whether the next frame, whose prefix has arrived, is a Produce request. */
     boolean isProduceFrame() {
+        return getApiKey() == ApiKeys.PRODUCE.id;
+    }
+
+    boolean isCommitOrHeartbeatFrame() {
+        short apiKey = getApiKey();
+        return apiKey == ApiKeys.OFFSET_COMMIT.id
+                || apiKey == ApiKeys.HEARTBEAT.id
+                || apiKey == ApiKeys.CONSUMER_GROUP_HEARTBEAT.id;
+    }
+
+    private short getApiKey() {
         ByteBuf input = Objects.requireNonNull(buffer);
-        return input.getShort(input.readerIndex() + Integer.BYTES) == ApiKeys.PRODUCE.id;
+        return input.getShort(input.readerIndex() + Integer.BYTES);
     }
 
     /** Consumes the complete next frame and returns a new reference to it. Called before {@link FrameAdmission#finishFrame}. */

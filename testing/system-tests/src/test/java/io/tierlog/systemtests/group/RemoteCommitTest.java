@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.Set;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.consumer.CloseOptions;
+import org.apache.kafka.clients.consumer.CommitFailedException;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.ProducerRecord;
@@ -30,6 +31,7 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 /** Consumers of a topic with {@code remote.ack.enable} during a store outage. */
 class RemoteCommitTest {
     private static final String TOPIC = "invoices";
+    private static final int COMMIT_COUNT = 100;
     private static final List<Protocol> PROTOCOLS = List.of(Protocol.EAGER, Protocol.COOPERATIVE, Protocol.UNIFORM);
 
     @RegisterExtension
@@ -75,6 +77,59 @@ class RemoteCommitTest {
             cluster.getStoreFaults().setRules();
             committer.commitSync(offsets);
             assertThat(committer.committed(offsets.keySet())).isEqualTo(offsets);
+        }
+    }
+
+    @Test
+    void sharesUploadsBetweenTheAsynchronousCommitsOfOneConsumer() throws Exception {
+        clients = cluster.start();
+        clients.createTopic(new NewTopic(TOPIC, 2, (short) 3).configs(Map.of("remote.ack.enable", "true")));
+        TopicPartition partition = new TopicPartition(TOPIC, 0);
+        try (var committer = clients.createConsumer(Map.of("group.id", "manual", "enable.auto.commit", false))) {
+            committer.commitSync(Map.of(partition, new OffsetAndMetadata(0)));
+            int previousObjectCount = cluster.listObjects("tail/").size();
+            List<Exception> failures = new ArrayList<>();
+
+            for (int offset = 1; offset < COMMIT_COUNT; offset++) {
+                committer.commitAsync(
+                        Map.of(partition, new OffsetAndMetadata(offset)), (_, failure) -> failures.add(failure));
+            }
+            committer.commitSync(Map.of(partition, new OffsetAndMetadata(COMMIT_COUNT)));
+
+            assertThat(failures).hasSize(COMMIT_COUNT - 1).containsOnlyNulls();
+            assertThat(committer.committed(Set.of(partition)).get(partition).offset())
+                    .isEqualTo(COMMIT_COUNT);
+            assertThat(cluster.listObjects("tail/").size() - previousObjectCount)
+                    .isLessThan(COMMIT_COUNT / 2);
+        }
+    }
+
+    /** Applications and Kafka Streams expect that exception in a rebalance, and treat others as fatal. */
+    @Test
+    void failsTheCommitOfARebalancingMemberWithCommitFailedException() throws Exception {
+        clients = cluster.start();
+        clients.createTopic(new NewTopic(TOPIC, 2, (short) 3).configs(Map.of("remote.ack.enable", "true")));
+        for (Protocol protocol : List.of(Protocol.EAGER, Protocol.UNIFORM)) {
+            members.add(clients.createConsumer(protocol.createSettings(protocol.name())));
+            members.getLast().subscribe(List.of(TOPIC));
+        }
+        Conditions.waitUntil("each member has both partitions", () -> {
+            members.forEach(member -> member.poll(Duration.ofMillis(20)));
+            return members.stream().allMatch(member -> member.assignment().size() == 2);
+        });
+        List<KafkaConsumer<String, String>> committers = List.copyOf(members);
+        cluster.getStoreFaults().setRules(FaultRule.injectFault(Fault.RESET));
+
+        try (var _ = new PollingMember(
+                        clients, Protocol.EAGER.createSettings("EAGER"), TOPIC, new PollingMember.History());
+                var _ = new PollingMember(
+                        clients, Protocol.UNIFORM.createSettings("UNIFORM"), TOPIC, new PollingMember.History())) {
+            Map<TopicPartition, OffsetAndMetadata> offsets =
+                    Map.of(new TopicPartition(TOPIC, 0), new OffsetAndMetadata(0));
+            for (KafkaConsumer<String, String> committer : committers) {
+                assertThatThrownBy(() -> committer.commitSync(offsets)).isInstanceOf(CommitFailedException.class);
+            }
+            committers.forEach(KafkaConsumer::unsubscribe);
         }
     }
 
