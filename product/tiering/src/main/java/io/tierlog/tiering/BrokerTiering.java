@@ -89,7 +89,7 @@ public final class BrokerTiering {
                 config.uploads().getTailObjectBytes());
         this.tailReplayer = new TailReplayer(
                 brokerId, loop, store, coldReads.createObjectReader("tail-replay"), codec, retryPolicy, retainedCopies);
-        this.verifier = new HistoryVerifier(store, codec, retryPolicy, loop, coldReads);
+        this.verifier = new HistoryVerifier(store, health, codec, retryPolicy, loop, coldReads);
         this.components = new PartitionComponents(
                 controller,
                 health,

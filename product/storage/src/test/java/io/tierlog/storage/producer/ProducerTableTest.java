@@ -1,5 +1,7 @@
 package io.tierlog.storage.producer;
 
+import io.tierlog.simulatedio.ExpectedFailure;
+import static io.tierlog.simulatedio.ExpectedFailures.assertPromise;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -248,6 +250,18 @@ class ProducerTableTest {
 
         assertThat(environment.metrics().getValue("producer_possible_duplicates_total"))
                 .isOne();
+    }
+
+    @Test
+    @ExpectedFailure("A snapshot has no timestamp of the dropped batches, so a later batch counts as a possible duplicate")
+    void reportsNoLaterBatchAsAPossibleDuplicateAfterARestart() throws IOException {
+        addProducers(producers, List.of(log), 50_000);
+        log.table = ProducerCodec.decodeSnapshot(log.encodeSnapshot(log.endOffset)).table();
+
+        ByteBuf laterBatch = TestBatches.createBatch(Compression.NONE, 1, 1, 0, new byte[1], 1000);
+        assertThat(producers.checkSequence(log, laterBatch, 0)).isNull();
+
+        assertPromise(() -> assertThat(environment.metrics().getValue("producer_possible_duplicates_total")).isZero());
     }
 
     @Test

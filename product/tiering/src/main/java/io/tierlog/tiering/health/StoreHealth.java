@@ -1,5 +1,6 @@
 package io.tierlog.tiering.health;
 
+import io.tierlog.objectformat.TailKey;
 import io.tierlog.common.Metrics;
 import io.tierlog.common.format.CorruptDataException;
 import io.tierlog.common.io.Clock;
@@ -81,15 +82,19 @@ public final class StoreHealth {
         return sendCall(writeBreaker, key, call);
     }
 
+    /** A tail object is only counted: it is deleted within minutes, and {@code verify} and a recovery report its damage themselves. */
     public synchronized void recordDamage(String key, long position, Throwable error) {
         damagedResponseCount.increment();
+        logFailure(key, error);
+        if (TailKey.parseKey(key) != null) {
+            return;
+        }
         Location location = new Location(key, position);
         boolean repeated = damageByLocation.containsKey(location);
         damageByLocation.putLast(location, new Damage(repeated, clock.getMonotonicNanos()));
         if (damageByLocation.size() > MAX_DAMAGED_LOCATIONS) {
             damageByLocation.pollFirstEntry();
         }
-        logFailure(key, error);
     }
 
     /** Withdraws the damage of {@code key} if it was found in the verified bytes {@code [position, endPosition)}. */

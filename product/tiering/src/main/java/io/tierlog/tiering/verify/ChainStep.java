@@ -131,7 +131,8 @@ final class ChainStep {
                                                     Stream.concat(
                                                                     chainDamage.stream(),
                                                                     removeExpiredDamage(image, damage).stream())
-                                                            .toList()));
+                                                            .toList()))
+.thenApply(report -> withdrawUnconfirmedDamage(damage, report));
                 });
     }
 
@@ -208,6 +209,17 @@ final class ChainStep {
                                     .formatted(sizeBytes.getAsLong(), entry.objectSizeBytes()))
                             : error);
         });
+    }
+
+    /** The reads have recorded each finding for {@code status}, also those of objects that have since left the chain. */
+    private ChainReport withdrawUnconfirmedDamage(List<Damage> findings, ChainReport report) {
+        for (Damage finding : findings) {
+            String key = finding.key();
+            if (key != null && !report.damage().contains(finding)) {
+                verifier.health.withdrawDamage(key);
+            }
+        }
+        return report;
     }
 
     private boolean mayBeReplaced(MetadataImage image, Damage damage) {

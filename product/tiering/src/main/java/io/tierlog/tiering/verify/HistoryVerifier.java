@@ -1,5 +1,6 @@
 package io.tierlog.tiering.verify;
 
+import io.tierlog.tiering.health.StoreHealth;
 import io.tierlog.common.OffsetRange;
 import io.tierlog.common.PartitionId;
 import io.tierlog.common.io.EventLoop;
@@ -28,6 +29,7 @@ public final class HistoryVerifier {
     private static final int MAX_ATTEMPTS = 8;
 
     final ObjectStore store;
+    final StoreHealth health;
     final BlockCodec codec;
     private final RetryPolicy retryPolicy;
     final EventLoop loop;
@@ -35,7 +37,8 @@ public final class HistoryVerifier {
     final ObjectReader reader = new RetryingReader();
 
     public HistoryVerifier(
-            ObjectStore store, BlockCodec codec, RetryPolicy retryPolicy, EventLoop loop, ColdReads coldReads) {
+            ObjectStore store, StoreHealth health, BlockCodec codec, RetryPolicy retryPolicy, EventLoop loop, ColdReads coldReads) {
+        this.health = health;
         this.store = store;
         this.codec = codec;
         this.retryPolicy = retryPolicy;
