@@ -44,7 +44,8 @@ class ObsoleteDamageTest {
 
     @Test
     void listsNoTailObjectAsDamaged() {
-        StoreHealth health = new StoreHealth(new Simulation(1).createNode("broker").start().clock(), new Metrics());
+        StoreHealth health =
+                new StoreHealth(new Simulation(1).createNode("broker").start().clock(), new Metrics());
         String key = new TailKey(new UUID(1, 1), 1, 0).formatKey();
 
         health.recordDamage(key, 0, new IOException("The object does not exist"));

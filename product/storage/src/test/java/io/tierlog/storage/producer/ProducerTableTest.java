@@ -1,6 +1,5 @@
 package io.tierlog.storage.producer;
 
-import io.tierlog.simulatedio.ExpectedFailure;
 import static io.tierlog.simulatedio.ExpectedFailures.assertPromise;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
@@ -15,6 +14,7 @@ import io.tierlog.common.config.ProcessBudget;
 import io.tierlog.common.format.BlobFormat;
 import io.tierlog.common.format.RecordBatches;
 import io.tierlog.common.io.NodeEnvironment;
+import io.tierlog.simulatedio.ExpectedFailure;
 import io.tierlog.simulatedio.Simulation;
 import io.tierlog.storage.AppendedBatch;
 import io.tierlog.storage.TestBatches;
@@ -253,15 +253,18 @@ class ProducerTableTest {
     }
 
     @Test
-    @ExpectedFailure("A snapshot has no timestamp of the dropped batches, so a later batch counts as a possible duplicate")
+    @ExpectedFailure(
+            "A snapshot has no timestamp of the dropped batches, so a later batch counts as a possible duplicate")
     void reportsNoLaterBatchAsAPossibleDuplicateAfterARestart() throws IOException {
         addProducers(producers, List.of(log), 50_000);
-        log.table = ProducerCodec.decodeSnapshot(log.encodeSnapshot(log.endOffset)).table();
+        log.table =
+                ProducerCodec.decodeSnapshot(log.encodeSnapshot(log.endOffset)).table();
 
         ByteBuf laterBatch = TestBatches.createBatch(Compression.NONE, 1, 1, 0, new byte[1], 1000);
         assertThat(producers.checkSequence(log, laterBatch, 0)).isNull();
 
-        assertPromise(() -> assertThat(environment.metrics().getValue("producer_possible_duplicates_total")).isZero());
+        assertPromise(() -> assertThat(environment.metrics().getValue("producer_possible_duplicates_total"))
+                .isZero());
     }
 
     @Test

@@ -1,10 +1,10 @@
 package io.tierlog.tiering.health;
 
-import io.tierlog.objectformat.TailKey;
 import io.tierlog.common.Metrics;
 import io.tierlog.common.format.CorruptDataException;
 import io.tierlog.common.io.Clock;
 import io.tierlog.common.io.Futures;
+import io.tierlog.objectformat.TailKey;
 import io.tierlog.objectstore.ObjectStoreException;
 import java.time.Duration;
 import java.util.LinkedHashMap;

@@ -132,7 +132,7 @@ final class ChainStep {
                                                                     chainDamage.stream(),
                                                                     removeExpiredDamage(image, damage).stream())
                                                             .toList()))
-.thenApply(report -> withdrawUnconfirmedDamage(damage, report));
+                                    .thenApply(report -> withdrawUnconfirmedDamage(damage, report));
                 });
     }
 

@@ -1,6 +1,5 @@
 package io.tierlog.tiering.verify;
 
-import io.tierlog.tiering.health.StoreHealth;
 import io.tierlog.common.OffsetRange;
 import io.tierlog.common.PartitionId;
 import io.tierlog.common.io.EventLoop;
@@ -12,6 +11,7 @@ import io.tierlog.objectformat.ObjectReader.ResponseDecoder;
 import io.tierlog.objectformat.ReadAttempts;
 import io.tierlog.objectstore.ObjectStore;
 import io.tierlog.tiering.health.RetryPolicy;
+import io.tierlog.tiering.health.StoreHealth;
 import io.tierlog.tiering.read.ColdReads;
 import java.util.OptionalLong;
 import java.util.UUID;
@@ -37,7 +37,12 @@ public final class HistoryVerifier {
     final ObjectReader reader = new RetryingReader();
 
     public HistoryVerifier(
-            ObjectStore store, StoreHealth health, BlockCodec codec, RetryPolicy retryPolicy, EventLoop loop, ColdReads coldReads) {
+            ObjectStore store,
+            StoreHealth health,
+            BlockCodec codec,
+            RetryPolicy retryPolicy,
+            EventLoop loop,
+            ColdReads coldReads) {
         this.health = health;
         this.store = store;
         this.codec = codec;
