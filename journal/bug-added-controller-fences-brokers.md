@@ -11,7 +11,8 @@ the brokers, but not from its peers, kept the leadership in the same way.
 **Fix.** `LeaderPlacement` compares the numbers of connected brokers and readers. In its first 3 s, a leader hands over to a follower that has more
 in two consecutive samples, normally before it fences anybody. Later it does so only after 7 s without any client, so a single broker's fault moves no controller.
 
-**Tests.** Both tests of `LeaderPlacementTest` failed without the check.
+**Tests.** Both tests of `LeaderPlacementTest` failed without the check. The tester's script waits for the new member to stay the leader, which no longer
+happens. A copy that continues once the member has been active holds: it handed over after 0.4 s, and every partition accepted writes at the end.
 
 **Cost.** Such a failover takes about a second longer. A leader without clients asks its followers three times a second.
 
