@@ -10,7 +10,7 @@ after a configuration had changed between its read and its compare-and-set, afte
 with the new peer id and the start of that member.
 
 **Fix.** `add` and `remove` are idempotent on the leader, and `QuorumClient` repeats them for 30 s after every failure, with a new search
-for the leader. Only a `Refusal` is final: a wrong node id, or a removal that would leave no reachable majority. The client checks before
+for the leader. Only a `Refusal` is final: a wrong or unlisted node id. A missing majority is not, because one late report causes it. The client checks before
 its first attempt that a removed id is a member, so a repetition after an unknown outcome succeeds.
 
 **Tests.** `MembershipRetryTest`. Its two tests of `add` failed before the fix, one with the same message. The history test is unchanged.

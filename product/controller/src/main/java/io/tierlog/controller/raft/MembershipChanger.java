@@ -72,9 +72,8 @@ final class MembershipChanger {
                         members.stream().map(QuorumMember::raftAddress).toList())
                 .size();
         if (reachableCount <= members.size() / 2) {
-            throw new RefusalException(
-                    "without node.id=%d, only %d of %d members would be reachable, which is no majority"
-                            .formatted(nodeId, reachableCount, members.size()));
+            throw new IOException("without node.id=%d, only %d of %d members would be reachable, which is no majority"
+                    .formatted(nodeId, reachableCount, members.size()));
         }
         // If an earlier attempt has removed the member, this only confirms that the removal is committed.
         leader.changeMembers(currentMembers, members);

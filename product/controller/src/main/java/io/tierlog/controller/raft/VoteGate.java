@@ -80,6 +80,8 @@ final class VoteGate {
      */
     synchronized void applyReports(List<MemberReport> otherReports) {
         MetadataPosition newestEntry = otherReports.stream()
+                // The old voters hold whatever it has that is committed, and may not know it as a candidate.
+                .filter(report -> !report.isBeingAdded())
                 .map(MemberReport::lastEntry)
                 .max(MemberReport.LOG_ORDER)
                 .orElse(MetadataPosition.NONE);

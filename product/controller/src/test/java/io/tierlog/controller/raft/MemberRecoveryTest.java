@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Test;
@@ -91,6 +92,51 @@ class MemberRecoveryTest extends QuorumFixture {
 
         joiningNode.start();
         nodes.get(2).start();
+
+        waitUntilAllNodesVote();
+        waitUntilAllNodesAgree();
+    }
+
+    /** The leader sends an entry before it has written it. */
+    @Test
+    void quorumRecoversWhenOnlyTheJoinerHasItsAddition() throws Exception {
+        startQuorum();
+        appendEntries(3);
+        waitUntilAllNodesAgree();
+        RaftTestNode joiningNode = nodes.getLast();
+        List<RaftTestNode> voters = nodes.subList(0, 2);
+        joiningNode.stop();
+        joiningNode.eraseDisk();
+        appendEntries(1);
+        for (RaftTestNode voter : voters) {
+            voter.copyRunningDiskTo(directory.resolve("copy-" + voter.config.nodeId()));
+            voter.holdCondition = method -> method.equals("handleCall")
+                    && voters.stream()
+                            .anyMatch(
+                                    node -> !fetchReport(node).previousMembers().isEmpty());
+        }
+        joiningNode.start();
+        // On a slow machine, the leader can lose its majority before the joiner has received the entry.
+        waitUntil(() -> joiningNode.getLog().createReport().members().stream()
+                        .anyMatch(member ->
+                                member.getNodeId() == 3 && !member.peerId().endsWith("initial"))
+                || (voters.stream().anyMatch(node -> node.hasHeldCall)
+                        && voters.stream().noneMatch(RaftTestNode::isLeader)));
+
+        for (RaftTestNode voter : voters) {
+            voter.holdCondition = "handleCall"::equals;
+        }
+        for (RaftTestNode voter : voters) {
+            voter.stop();
+        }
+        boolean isUncommitted = joiningNode.getLog().createReport().isBeingAdded();
+        for (RaftTestNode voter : voters) {
+            voter.releaseCalls();
+            if (isUncommitted) {
+                voter.restoreDiskFrom(directory.resolve("copy-" + voter.config.nodeId()));
+            }
+            voter.start();
+        }
 
         waitUntilAllNodesVote();
         waitUntilAllNodesAgree();
