@@ -11,7 +11,8 @@ abort is delivered to offsets and to topics without the setting, which accept wr
 commits then only if it is still open in every participant.
 
 **Failed attempt.** The first fix delivered every abort after one failed wait. An independent tester (a model) then lost every disk in that outage: the transaction was open again and committed, although a
-running consumer had skipped it. `commitsNoTransactionThatReadersHaveSkippedAsAborted` shows that.
+running consumer had skipped it. `commitsNoTransactionThatReadersHaveSkippedAsAborted` shows that. If only the coordinator had lost the abort, a further write reopened the transaction in
+the partition, and the commit lacked the earlier records. So a transaction that continues after its coordinator's recovery cannot begin in any partition either.
 
 **Test.** `TransactionIssuesTest.abortsAtTheTimeoutWhileTheCoordinatorLacksTheStore`, `abortsAtTheTimeoutInAPartitionThatAcceptsWritesDuringAStoreOutage`,
  `deliversACommitThatWaitsForTheStoreWhenTheSettingIsSwitchedOff` and

@@ -188,6 +188,10 @@ public final class TransactionCoordinator {
     public CompletableFuture<TransactionRequest.Response> enlistParticipant(TransactionRequest.Enlist request) {
         String name = request.write().transactionalId();
         TransactionalId id = requireProducer(name, request.producer());
+        if (mayHaveLostRecords(id)) {
+            // The participant may have applied a lost abort, which a new write would hide from the commit.
+            throw createFencedException(id, request.producer());
+        }
         if (!request.write().addsParticipant() && !id.participants.containsKey(request.participant())) {
             throw new RequestException(
                     Errors.INVALID_TXN_STATE,

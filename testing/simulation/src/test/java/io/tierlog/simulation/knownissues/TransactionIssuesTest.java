@@ -263,8 +263,9 @@ class TransactionIssuesTest extends KnownIssueFixture {
         simulation.await(write);
     }
 
-    @Test
-    void commitsNoTransactionWhoseLostAbortAParticipantHasApplied() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void commitsNoTransactionWhoseLostAbortAParticipantHasApplied(boolean writesAgain) {
         PartitionId debit = createTopic("debit", FIRST_BROKERS, REMOTE_ACK);
         PartitionId credit = createTopic("credit", LAST_BROKERS, REMOTE_ACK);
         producer = transactions.startProducer(true, LONG_TIMEOUT);
@@ -279,6 +280,9 @@ class TransactionIssuesTest extends KnownIssueFixture {
         eraseBrokers(ALL_BROKERS);
         recoverPartitions();
 
+        if (writesAgain) {
+            awaitResult(producer.writeRecord(transaction, credit).thenApply(_ -> true));
+        }
         assertThat(commitTransaction(transaction)).isFalse();
         assertThat(transactions.isVisible(transaction, debit)).isFalse();
     }
