@@ -4,7 +4,7 @@ import io.netty.buffer.ByteBuf;
 
 /**
  * Consecutive batches of one segment in their stored form, which is the same in local files, replication messages and objects.
- * The batches of a compressed block were verified before their compression.
+ * A compressed block was decoded and verified after its checksum was computed.
  *
  * @param endOffset exclusive
  * @param startChecksum the segment checksum before the first batch

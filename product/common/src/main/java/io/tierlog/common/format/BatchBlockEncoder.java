@@ -34,9 +34,15 @@ public final class BatchBlockEncoder {
                 index += RecordBatches.getSizeBytes(batches, index)) {
             totals.addBatch(batches, index);
         }
-        ByteBuf compressed = attemptsCompression && areIntact(batches) ? codec.compressBytes(batches) : null;
-        ByteBuf stored = compressed != null ? compressed : batches.retainedSlice();
-        return totals.createBlock(batches.readableBytes(), stored);
+        ByteBuf compressed = attemptsCompression ? codec.compressBytes(batches) : null;
+if (compressed != null) {
+BatchBlock block = totals.createBlock(batches.readableBytes(), compressed);
+if (decodesToIntactBatches(block, batches)) {
+return block;
+}
+compressed.release();
+}
+return totals.createBlock(batches.readableBytes(), batches.retainedSlice());
     }
 
     private static boolean isPrecompressed(ByteBuf batches) {
@@ -52,13 +58,18 @@ public final class BatchBlockEncoder {
         return precompressedBytes > batches.readableBytes() / 4 * 3;
     }
 
-    /** A compressed block is copied without being decoded. Corrupt batches stay uncompressed, so that every reader detects them. */
-    private static boolean areIntact(ByteBuf batches) {
-        try {
-            RecordBatches.verifyBatches(
-                    batches, RecordBatches.getBaseOffset(batches, batches.readerIndex()), RecordBatches.ANY_EPOCH);
-            return true;
-        } catch (CorruptDataException _) {
+    /**
+ * A compressed block is copied without being decoded, so it is decoded once after its checksum is computed. If that fails, the
+ * batches stay uncompressed, and every reader verifies them.
+ */
+private boolean decodesToIntactBatches(BatchBlock block, ByteBuf batches) {
+try {
+ByteBuf decoded = block.decodeBatches(codec);
+boolean isEqual = decoded.nioBuffer().equals(batches.nioBuffer());
+decoded.release();
+RecordBatches.verifyBatches(batches, RecordBatches.getBaseOffset(batches, batches.readerIndex()), RecordBatches.ANY_EPOCH);
+return isEqual;
+} catch (CorruptDataException _) {
             return false;
         }
     }
