@@ -2,6 +2,7 @@ package io.tierlog.tiering.upload;
 
 import static io.tierlog.objectstore.ObjectStoreException.hasReason;
 
+import java.nio.ByteBuffer;
 import io.netty.buffer.ByteBuf;
 import io.tierlog.common.io.EventLoop;
 import io.tierlog.common.io.Futures;
@@ -39,6 +40,7 @@ final class ObjectTransfer {
     private final List<CompletableFuture<UploadedPart>> uploadedParts = new ArrayList<>();
     private @Nullable MultipartUpload multipartUpload;
     private boolean creationOutcomeUnknown;
+private boolean putMayLandLate;
     private int completionAttemptCount;
 
     private ObjectTransfer(
@@ -91,13 +93,23 @@ final class ObjectTransfer {
             uploadPart(multipartUpload, part);
         } else if (content.isComplete()) {
             content.releaseBuffers();
-            finishTransfer(upload.putObject(part.content().nioBuffer()).whenComplete((_, _) -> releasePart(part)));
+            finishTransfer(putObject(part.content().nioBuffer()).whenComplete((_, _) -> releasePart(part)));
         } else {
             createMultipartUpload(part);
         }
     }
 
-    private void createMultipartUpload(Part firstPart) {
+    /** A PUT that has timed out may land after the object's deletion, which the controller repeats only for aborted keys. A repair keeps its key. */
+private CompletableFuture<Void> putObject(ByteBuffer bytes) {
+return upload.retryStoreCall(store -> store.putObject(upload.getKey(), bytes), error -> {
+putMayLandLate = putMayLandLate || hasReason(error, Reason.TIMED_OUT);
+return true;
+}).thenCompose(_ -> putMayLandLate && replica.getRemoteLog().openUploads().contains(upload.getDescriptor())
+? CompletableFuture.failedFuture(new IOException("A PUT has timed out, and may still take effect"))
+: CompletableFuture.allOf());
+}
+
+private void createMultipartUpload(Part firstPart) {
         loop.handleCompletion(
                 upload.retryStoreCall(store -> store.createMultipartUpload(upload.getKey()), error -> {
                     creationOutcomeUnknown = creationOutcomeUnknown

@@ -17,7 +17,6 @@ class LatePutScenariosTest extends SimulatedScenarioFixture {
     private static final Duration PUT_DELAY = Duration.ofSeconds(45);
 
     @RepeatedTest(3)
-    @ExpectedFailure("A late PUT puts a purged segment back")
     void deletesAPurgedSegmentThatALatePutHasRestored() {
         startCluster();
         store.setLateApplyDelay(PUT_DELAY, PUT_DELAY);
@@ -39,8 +38,8 @@ class LatePutScenariosTest extends SimulatedScenarioFixture {
         simulation.runUntil(() -> store.getBucket().findObject(lateKey.get()) == null);
         simulation.runFor(Duration.ofMinutes(5));
 
-        assertPromise(() -> assertThat(store.getBucket().findObject(lateKey.get()) == null)
+        assertThat(store.getBucket().findObject(lateKey.get()) == null)
                 .as("key=%s is deleted", lateKey)
-                .isTrue());
+                .isTrue();
     }
 }
