@@ -27,7 +27,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Everything about one log that a checkpoint stores. It performs no I/O. */
 public final class LogState implements ShardProducers.TableOwner {
-    private final PartitionId partitionId;
+    /** Bounds the epoch history of an idle partition. */
+private static final int MAX_MARKERS_PER_OFFSET = 64;
+
+private final PartitionId partitionId;
     private final Path directory;
     private final List<Segment> segments = new ArrayList<>();
     private final List<LocalSegment> segmentsView = Collections.unmodifiableList(segments);
@@ -219,8 +222,14 @@ public final class LogState implements ShardProducers.TableOwner {
     }
 
     void addEpochMarker(int epoch) {
-        setEpochs(Stream.concat(epochs.stream(), Stream.of(new EpochStart(epoch, endOffset)))
-                .toList());
+        List<EpochStart> markers = new ArrayList<>(epochs);
+markers.add(new EpochStart(epoch, endOffset));
+int oldestIndex = markers.size() - 1 - MAX_MARKERS_PER_OFFSET;
+if (oldestIndex >= 0 && markers.get(oldestIndex).startOffset() == endOffset) {
+// The oldest stays, so a follower that ends in the removed epoch truncates no further than to it.
+markers.remove(oldestIndex + 1);
+}
+setEpochs(markers);
     }
 
     /** Returns the epoch markers that remain after a truncation to {@code position}. */

@@ -73,7 +73,6 @@ class StorageIssuesTest extends KnownIssueFixture {
     }
 
     @Test
-    @ExpectedFailure("A log keeps the marker of every leader epoch, also of those without a record")
     void boundsTheEpochHistoryOfAnIdlePartition() {
         PartitionId orders = createTopic("orders", FIRST_BROKERS, Map.of());
         produceValue(orders, "first");
@@ -86,8 +85,8 @@ class StorageIssuesTest extends KnownIssueFixture {
         }
         runForSeconds(60);
 
-        assertPromise(() -> assertThat(
+        assertThat(
                         cluster.getBroker(1).findLog(orders).getEpochs().size())
-                .isLessThan(changeCount));
+                .isLessThan(changeCount);
     }
 }
