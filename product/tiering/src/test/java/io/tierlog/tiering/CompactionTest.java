@@ -397,19 +397,18 @@ class CompactionTest {
     }
 
     @Test
-    @ExpectedFailure("compact,delete keeps records for about twice a lowered retention")
     void expiresARecordOnTimeAfterTheRetentionIsLowered() {
         createFixture("cleanup.policy=compact,delete");
         writeSegment("old=1", "hot=0");
         fixture.simulation.runFor(Duration.ofSeconds(60));
         writeSegment("hot=1", "hot=2");
-        assertRecordsAfter(Duration.ofSeconds(10), "old=1", "hot=2");
+assertRecordsAfter(Duration.ofSeconds(10), "old=1", "hot=2");
 
-        fixture.alterSettings("retention.ms=80000");
+fixture.alterSettings("retention.ms=80000");
         fixture.simulation.runFor(Duration.ofSeconds(25));
 
         List<Entry> entries = readEntries();
-        assertPromise(() -> assertThat(entries).map(Entry::key).containsExactly("hot"));
+        assertThat(entries).map(Entry::key).containsExactly("hot");
     }
 
     @Test

@@ -15,7 +15,10 @@ import java.util.concurrent.CompletableFuture;
  * without marks stays unless it can be merged with another. Owned by the shard's event loop.
  */
 final class SegmentRewriter {
-    /** An object expires with its newest record, so merging extends a record's retention by up to this part of it. */
+    /**
+ * An object expires with its newest record, so merged records differ in age by at most this part of that record's age. That bounds the
+ * extension of any retention, also of one that is set later.
+ */
     private static final int RETENTION_INTERVAL_COUNT = 8;
 
     private final CompactionResources resources;
@@ -83,12 +86,11 @@ final class SegmentRewriter {
         TopicConfig config = replica.getTopic().config();
         RemoteChain chain = replica.getChain();
         RemoteSegment firstEntry = group.getFirst().entry;
-        long intervalMs = config.retentionMs() < 0
-                ? Long.MAX_VALUE
-                : Math.max(1, config.retentionMs() / RETENTION_INTERVAL_COUNT);
+        long ageMs = replica.getImage().clusterTimeMs() - entry.commitTimeMs();
+long intervalMs = config.retentionMs() < 0 ? Long.MAX_VALUE : Long.highestOneBit(Math.max(1, ageMs / RETENTION_INTERVAL_COUNT));
         return entry.startOffset() == group.getLast().entry.endOffset()
                 && groupBytes + sizeBytes <= config.segmentBytes()
-                // The intervals are fixed, so repeated merges cannot move a record from one to the next.
+                // Each interval lies inside one of every larger size, so repeated merges cannot move a record from one to the next.
                 && entry.commitTimeMs() / intervalMs == firstEntry.commitTimeMs() / intervalMs
                 && Objects.equals(chain.findPage(firstEntry.startOffset()), chain.findPage(entry.startOffset()));
     }
