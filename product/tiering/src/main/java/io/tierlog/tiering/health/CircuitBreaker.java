@@ -53,7 +53,11 @@ final class CircuitBreaker {
         return anyKeyTimer.tryStartProbe() ? null : rejection;
     }
 
-    synchronized void recordSuccess() {
+    synchronized boolean isOpen() {
+return rejection != null;
+}
+
+synchronized void recordSuccess() {
         if (consecutiveFailureCount > 0) {
             consecutiveFailureCount = 0;
             failedKeys.clear();

@@ -99,12 +99,15 @@ private boolean putMayLandLate;
         }
     }
 
-    /** A PUT that has timed out may land after the object's deletion, which the controller repeats only for aborted keys. A repair keeps its key. */
+    /**
+ * A PUT that has timed out may land after the object's deletion, which the controller repeats only for aborted keys. So the key is
+ * abandoned, but during an outage only when the store is back. A repair keeps its key.
+ */
 private CompletableFuture<Void> putObject(ByteBuffer bytes) {
 return upload.retryStoreCall(store -> store.putObject(upload.getKey(), bytes), error -> {
-putMayLandLate = putMayLandLate || hasReason(error, Reason.TIMED_OUT);
-return true;
-}).thenCompose(_ -> putMayLandLate && replica.getRemoteLog().openUploads().contains(upload.getDescriptor())
+putMayLandLate = putMayLandLate || (hasReason(error, Reason.TIMED_OUT) && replica.getRemoteLog().openUploads().contains(upload.getDescriptor()));
+return !putMayLandLate || upload.isStoreFailing();
+}).thenCompose(_ -> putMayLandLate
 ? CompletableFuture.failedFuture(new IOException("A PUT has timed out, and may still take effect"))
 : CompletableFuture.allOf());
 }

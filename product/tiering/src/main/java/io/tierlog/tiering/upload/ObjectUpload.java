@@ -47,7 +47,11 @@ final class ObjectUpload {
         cancelled = true;
     }
 
-    boolean isCancelled() {
+    boolean isStoreFailing() {
+return client.isStoreFailing();
+}
+
+boolean isCancelled() {
         return cancelled;
     }
 
