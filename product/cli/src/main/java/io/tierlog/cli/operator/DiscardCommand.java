@@ -1,5 +1,8 @@
 package io.tierlog.cli.operator;
 
+import io.tierlog.tiering.OffsetLocation;
+import io.tierlog.metadata.BrokerRegistration;
+import io.tierlog.server.operator.ClusterDescription;
 import io.tierlog.cli.support.ClientCommand;
 import io.tierlog.cli.support.CommandException;
 import io.tierlog.common.OffsetRange;
@@ -62,7 +65,8 @@ final class DiscardCommand extends ClientCommand {
     }
 
     private OffsetRange discardObject(OperatorClient client, long objectOffset) throws IOException {
-        TopicEntry entry = client.sendRequest(new OperatorRequest.DescribeCluster()).topics().stream()
+        ClusterDescription cluster = client.sendRequest(new OperatorRequest.DescribeCluster());
+TopicEntry entry = cluster.topics().stream()
                 .filter(candidate -> candidate.name().equals(topic))
                 .findFirst()
                 .orElseThrow(() -> new CommandException("The topic " + topic + " does not exist"));
@@ -83,7 +87,8 @@ final class DiscardCommand extends ClientCommand {
                             .formatted(key));
         }
         OffsetRange offsets = new OffsetRange(damage.startOffset(), damage.endOffset());
-        printMessage("%s: %s has the offsets %s. They become a gap, which stays if the object returns"
+        requireNoLocalCopy(client, cluster, entry.partitions().get(partitionIndex).replicas(), objectOffset);
+printMessage("%s: %s has the offsets %s. They become a gap, which stays if the object returns"
                 .formatted(damage.kind(), key, formatRanges(List.of(offsets))));
         requireConfirmation();
         client.sendRequest(
@@ -91,7 +96,23 @@ final class DiscardCommand extends ClientCommand {
         return offsets;
     }
 
-    private List<OffsetRange> discardTail(OperatorClient client) throws IOException {
+    private void requireNoLocalCopy(OperatorClient client, ClusterDescription cluster, List<Integer> replicas, long objectOffset) throws IOException {
+for (ClusterDescription.BrokerEntry broker : cluster.brokers()) {
+if (!replicas.contains(broker.brokerId())) {
+continue;
+}
+if (broker.status() == BrokerRegistration.Status.FENCED) {
+printMessage("Warning: broker %d is down, and may have a copy".formatted(broker.brokerId()));
+continue;
+}
+OffsetLocation.LocalFile file = client.sendRequest(broker.address(), new OperatorRequest.LocateOffset(topic, partitionIndex, objectOffset)).localFile();
+if (file != null && !file.damaged()) {
+throw new CommandException("Broker %d still has these records in %s, so they are not lost. As the leader it may rewrite the object. To give them up anyway, first save them with 'tierlog consume', and stop each broker that has them".formatted(broker.brokerId(), file.path()));
+}
+}
+}
+
+private List<OffsetRange> discardTail(OperatorClient client) throws IOException {
         List<OffsetRange> ranges = client.sendRequest(new OperatorRequest.DiscardTail(topic, partitionIndex, true))
                 .ranges();
         if (ranges.isEmpty()) {
