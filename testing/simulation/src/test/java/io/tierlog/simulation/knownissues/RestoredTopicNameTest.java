@@ -2,6 +2,7 @@ package io.tierlog.simulation.knownissues;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Map;
 import io.tierlog.common.PartitionId;
 import io.tierlog.metadata.rpc.ControllerRequest;
 import java.util.Collection;
@@ -50,7 +51,27 @@ class RestoredTopicNameTest extends KnownIssueFixture {
         assertThat(consumeTopic("orders")).containsExactly("first");
     }
 
-    /** Broker 3 stays stopped, with assignments that are newer than every snapshot. */
+    @Test
+void suspendsTheRetentionOfAnAdoptedUndelete() {
+PartitionId orders = createTopic("orders", FIRST_BROKERS, Map.of("remote.ack.enable", "false", "retention.ms", "60000"));
+produceValue(orders, "first");
+cluster.flushPartition(orders, false);
+sendToController(new ControllerRequest.DeleteTopic(orders.topicId()));
+runForSeconds(120);
+// The snapshot of this change has the current cluster time.
+createTopic("other", FIRST_BROKERS, LOCAL_ACK);
+store.setOutage(true);
+cluster.sendToController(new ControllerRequest.UndeleteTopic(orders.topicId(), "orders"));
+runForSeconds(2);
+restoreControllers();
+startBrokers(ALL_BROKERS);
+runForSeconds(20);
+
+assertThat(getRemoteLog(orders).logStartOffset()).isZero();
+assertThat(consumeTopic("orders")).containsExactly("first");
+}
+
+/** Broker 3 stays stopped, with assignments that are newer than every snapshot. */
     private void restoreWithoutALateBroker() {
         store.setOutage(true);
         killBrokers(List.of(3));
