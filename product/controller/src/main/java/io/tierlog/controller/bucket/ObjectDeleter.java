@@ -1,5 +1,6 @@
 package io.tierlog.controller.bucket;
 
+import io.tierlog.common.format.CorruptDataException;
 import io.tierlog.common.PartitionId;
 import io.tierlog.common.io.Futures;
 import io.tierlog.metadata.OpenUpload;
@@ -32,6 +33,9 @@ import java.util.stream.IntStream;
 final class ObjectDeleter {
     static final int MAX_KEYS_PER_CALL = 1000;
 
+/** One corrupt response does not justify a listing of the whole bucket. */
+private static final int MAX_CORRUPT_READ_COUNT = 4;
+
     private static final int CONCURRENCY = 8;
 
     private final ObjectStore store;
@@ -43,6 +47,9 @@ final class ObjectDeleter {
      * the other keys; otherwise a page would need one pass without any per-key error.
      */
     private final Map<Long, BitSet> deletedEntryIndexes = new ConcurrentHashMap<>();
+
+/** By deletion id, how often its page has failed verification. */
+private final Map<Long, Integer> corruptReadCounts = new ConcurrentHashMap<>();
 
     ObjectDeleter(ObjectStore store, UUID clusterId, BucketMetrics metrics) {
         this.store = store;
@@ -104,11 +111,16 @@ final class ObjectDeleter {
                                 .map(segment -> ObjectKeys.formatSegmentKey(clusterId, partitionId, segment))
                                 .toList(),
                         deletedEntryIndexes.computeIfAbsent(deletion.deletionId(), _ -> new BitSet())))
-                .exceptionallyCompose(error -> ObjectStoreException.hasReason(
-                                Futures.unwrapCause(error), ObjectStoreException.Reason.NOT_FOUND)
-                        ? search.findSegmentKeys(deletion, entries, pageKey)
-                                .thenCompose(keys -> deleteRemainingKeys(deletion.deletionId(), keys, new BitSet()))
-                        : CompletableFuture.failedFuture(error));
+                .exceptionallyCompose(error -> {
+Throwable cause = Futures.unwrapCause(error);
+CompletableFuture<List<String>> listedKeys = CompletableFuture.failedFuture(error);
+if (ObjectStoreException.hasReason(cause, ObjectStoreException.Reason.NOT_FOUND)) {
+listedKeys = search.findSegmentKeys(deletion, entries, pageKey);
+} else if (cause instanceof CorruptDataException && corruptReadCounts.merge(deletion.deletionId(), 1, Integer::sum) >= MAX_CORRUPT_READ_COUNT) {
+listedKeys = search.listSegmentKeys(deletion, entries, pageKey);
+}
+return listedKeys.thenCompose(keys -> deleteRemainingKeys(deletion.deletionId(), keys, new BitSet()));
+});
     }
 
     private CompletableFuture<Void> deleteRemainingKeys(long deletionId, List<String> keys, BitSet deletedIndexes) {
@@ -132,6 +144,7 @@ final class ObjectDeleter {
                         new IOException("The store did not delete " + keys.get(failedIndex)));
             }
             deletedEntryIndexes.remove(deletionId);
+corruptReadCounts.remove(deletionId);
             return CompletableFuture.allOf();
         });
     }

@@ -2,6 +2,8 @@ package io.tierlog.simulation.control;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import io.tierlog.common.LogPosition;
 import io.tierlog.common.OffsetRange;
 import io.tierlog.common.PartitionId;
@@ -121,12 +123,17 @@ class BucketJobsTest {
         }
     }
 
-    @Test
-    void deletesExactlyTheExpiredSegmentsOfAMissingPage() {
+    @ParameterizedTest
+@ValueSource(booleans = {false, true})
+void deletesExactlyTheExpiredSegmentsOfAMissingPage(boolean isCorrupt) {
         List<String> keys = commitSegments(4);
         commitPage(3);
-        bucket.removeObject(ObjectKeys.formatPageKey(
-                clusterId, partitionId, getPartition().remoteLog().pages().getFirst()));
+        String pageKey = ObjectKeys.formatPageKey(clusterId, partitionId, getPartition().remoteLog().pages().getFirst());
+if (isCorrupt) {
+bucket.putObject(pageKey, new byte[100]);
+} else {
+bucket.removeObject(pageKey);
+}
 
         expireSegments(3);
         simulation.runUntil(() -> cluster.getImage().deletionQueue().deletions().isEmpty(), Duration.ofMinutes(2));
