@@ -5,6 +5,6 @@
 - **Cause.** The retry used the same key, and the controller repeats a deletion only for aborted keys.
 - **Fix.** After a timeout the key is abandoned, and the segment is uploaded under a new one. While the circuit breaker is open, that waits until a PUT succeeds, so an outage does not use up keys.
   The first version always waited for that success, and so sent objects once more on a slow store; the tester's script for a store of 1 MB/s then failed.
-- **Test.** `LatePutScenariosTest` failed before the fix.
+- **Test.** `LatePutScenariosTest` failed before the fix. `UploadTest.keepsTheBytesOfAnObjectWhenADuplicatePutArrivesLate` required the late PUT under the committed key, and now under an aborted one.
 - **Cost.** An aborted key in the deletion queue for 6 hours after each timeout. After an outage with timeouts, objects of up to 8 MiB that were in flight are sent twice.
 - **What remains.** The repair of an object has to keep its key. A PUT that the store applies late after an error response or a reset connection is not covered: abandoning a key for each such error would fill the deletion queue.

@@ -1,6 +1,5 @@
 package io.tierlog.tiering;
 
-import static io.tierlog.simulatedio.ExpectedFailures.assertPromise;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.github.luben.zstd.Zstd;
@@ -18,7 +17,6 @@ import io.tierlog.metadata.OpenUpload;
 import io.tierlog.metadata.RemoteSegment;
 import io.tierlog.metadata.rpc.ControllerRequest;
 import io.tierlog.objectformat.ObjectKeys;
-import io.tierlog.simulatedio.ExpectedFailure;
 import io.tierlog.storage.TimestampMatch;
 import io.tierlog.tiering.compaction.CompactorConfig;
 import io.tierlog.tiering.read.ColdReadConfig;
@@ -402,9 +400,9 @@ class CompactionTest {
         writeSegment("old=1", "hot=0");
         fixture.simulation.runFor(Duration.ofSeconds(60));
         writeSegment("hot=1", "hot=2");
-assertRecordsAfter(Duration.ofSeconds(10), "old=1", "hot=2");
+        assertRecordsAfter(Duration.ofSeconds(10), "old=1", "hot=2");
 
-fixture.alterSettings("retention.ms=80000");
+        fixture.alterSettings("retention.ms=80000");
         fixture.simulation.runFor(Duration.ofSeconds(25));
 
         List<Entry> entries = readEntries();

@@ -182,9 +182,14 @@ class UploadTest {
         String key = store.getBucket().getKeys().first();
         byte[] committedBytes = store.getBucket().findObject(key);
         simulation.runFor(Duration.ofMinutes(1));
-        assertThat(store.getBucket().findObject(key))
-                .isNotSameAs(committedBytes)
-                .isEqualTo(committedBytes);
+        assertThat(store.getBucket().findObject(key)).isEqualTo(committedBytes);
+        assertThat(store.getBucket().getKeys())
+                .filteredOn(other -> !other.equals(key))
+                .singleElement()
+                .satisfies(lateKey -> assertThat(
+                                fixture.controller.image.deletionQueue().abortedObjectIds())
+                        .contains(ObjectKeys.parseKey(lateKey).upload().objectId()));
+        fixture.checkHistory(0, 1000);
     }
 
     @Test

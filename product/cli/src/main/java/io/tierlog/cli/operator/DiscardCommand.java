@@ -1,14 +1,14 @@
 package io.tierlog.cli.operator;
 
-import io.tierlog.tiering.OffsetLocation;
-import io.tierlog.metadata.BrokerRegistration;
-import io.tierlog.server.operator.ClusterDescription;
 import io.tierlog.cli.support.ClientCommand;
 import io.tierlog.cli.support.CommandException;
 import io.tierlog.common.OffsetRange;
+import io.tierlog.metadata.BrokerRegistration;
+import io.tierlog.server.operator.ClusterDescription;
 import io.tierlog.server.operator.ClusterDescription.TopicEntry;
 import io.tierlog.server.operator.OperatorClient;
 import io.tierlog.server.operator.OperatorRequest;
+import io.tierlog.tiering.OffsetLocation;
 import io.tierlog.tiering.verify.ChainReport;
 import java.io.IOException;
 import java.util.List;
@@ -66,7 +66,7 @@ final class DiscardCommand extends ClientCommand {
 
     private OffsetRange discardObject(OperatorClient client, long objectOffset) throws IOException {
         ClusterDescription cluster = client.sendRequest(new OperatorRequest.DescribeCluster());
-TopicEntry entry = cluster.topics().stream()
+        TopicEntry entry = cluster.topics().stream()
                 .filter(candidate -> candidate.name().equals(topic))
                 .findFirst()
                 .orElseThrow(() -> new CommandException("The topic " + topic + " does not exist"));
@@ -87,8 +87,9 @@ TopicEntry entry = cluster.topics().stream()
                             .formatted(key));
         }
         OffsetRange offsets = new OffsetRange(damage.startOffset(), damage.endOffset());
-        requireNoLocalCopy(client, cluster, entry.partitions().get(partitionIndex).replicas(), objectOffset);
-printMessage("%s: %s has the offsets %s. They become a gap, which stays if the object returns"
+        requireNoLocalCopy(
+                client, cluster, entry.partitions().get(partitionIndex).replicas(), objectOffset);
+        printMessage("%s: %s has the offsets %s. They become a gap, which stays if the object returns"
                 .formatted(damage.kind(), key, formatRanges(List.of(offsets))));
         requireConfirmation();
         client.sendRequest(
@@ -96,23 +97,29 @@ printMessage("%s: %s has the offsets %s. They become a gap, which stays if the o
         return offsets;
     }
 
-    private void requireNoLocalCopy(OperatorClient client, ClusterDescription cluster, List<Integer> replicas, long objectOffset) throws IOException {
-for (ClusterDescription.BrokerEntry broker : cluster.brokers()) {
-if (!replicas.contains(broker.brokerId())) {
-continue;
-}
-if (broker.status() == BrokerRegistration.Status.FENCED) {
-printMessage("Warning: broker %d is down, and may have a copy".formatted(broker.brokerId()));
-continue;
-}
-OffsetLocation.LocalFile file = client.sendRequest(broker.address(), new OperatorRequest.LocateOffset(topic, partitionIndex, objectOffset)).localFile();
-if (file != null && !file.damaged()) {
-throw new CommandException("Broker %d still has these records in %s, so they are not lost. As the leader it may rewrite the object. To give them up anyway, first save them with 'tierlog consume', and stop each broker that has them".formatted(broker.brokerId(), file.path()));
-}
-}
-}
+    private void requireNoLocalCopy(
+            OperatorClient client, ClusterDescription cluster, List<Integer> replicas, long objectOffset)
+            throws IOException {
+        for (ClusterDescription.BrokerEntry broker : cluster.brokers()) {
+            if (!replicas.contains(broker.brokerId())) {
+                continue;
+            }
+            if (broker.status() == BrokerRegistration.Status.FENCED) {
+                printMessage("Warning: broker %d is down, and may have a copy".formatted(broker.brokerId()));
+                continue;
+            }
+            OffsetLocation.LocalFile file = client.sendRequest(
+                            broker.address(), new OperatorRequest.LocateOffset(topic, partitionIndex, objectOffset))
+                    .localFile();
+            if (file != null && !file.damaged()) {
+                throw new CommandException(
+                        "Broker %d still has these records in %s, so they are not lost. As the leader it may rewrite the object. To give them up anyway, first save them with 'tierlog consume', and stop each broker that has them"
+                                .formatted(broker.brokerId(), file.path()));
+            }
+        }
+    }
 
-private List<OffsetRange> discardTail(OperatorClient client) throws IOException {
+    private List<OffsetRange> discardTail(OperatorClient client) throws IOException {
         List<OffsetRange> ranges = client.sendRequest(new OperatorRequest.DiscardTail(topic, partitionIndex, true))
                 .ranges();
         if (ranges.isEmpty()) {

@@ -35,14 +35,14 @@ public final class BatchBlockEncoder {
             totals.addBatch(batches, index);
         }
         ByteBuf compressed = attemptsCompression ? codec.compressBytes(batches) : null;
-if (compressed != null) {
-BatchBlock block = totals.createBlock(batches.readableBytes(), compressed);
-if (decodesToIntactBatches(block, batches)) {
-return block;
-}
-compressed.release();
-}
-return totals.createBlock(batches.readableBytes(), batches.retainedSlice());
+        if (compressed != null) {
+            BatchBlock block = totals.createBlock(batches.readableBytes(), compressed);
+            if (decodesToIntactBatches(block, batches)) {
+                return block;
+            }
+            compressed.release();
+        }
+        return totals.createBlock(batches.readableBytes(), batches.retainedSlice());
     }
 
     private static boolean isPrecompressed(ByteBuf batches) {
@@ -59,17 +59,18 @@ return totals.createBlock(batches.readableBytes(), batches.retainedSlice());
     }
 
     /**
- * A compressed block is copied without being decoded, so it is decoded once after its checksum is computed. If that fails, the
- * batches stay uncompressed, and every reader verifies them.
- */
-private boolean decodesToIntactBatches(BatchBlock block, ByteBuf batches) {
-try {
-ByteBuf decoded = block.decodeBatches(codec);
-boolean isEqual = decoded.nioBuffer().equals(batches.nioBuffer());
-decoded.release();
-RecordBatches.verifyBatches(batches, RecordBatches.getBaseOffset(batches, batches.readerIndex()), RecordBatches.ANY_EPOCH);
-return isEqual;
-} catch (CorruptDataException _) {
+     * A compressed block is copied without being decoded, so it is decoded once after its checksum is computed. If that fails, the
+     * batches stay uncompressed, and every reader verifies them.
+     */
+    private boolean decodesToIntactBatches(BatchBlock block, ByteBuf batches) {
+        try {
+            ByteBuf decoded = block.decodeBatches(codec);
+            boolean isEqual = decoded.nioBuffer().equals(batches.nioBuffer());
+            decoded.release();
+            RecordBatches.verifyBatches(
+                    batches, RecordBatches.getBaseOffset(batches, batches.readerIndex()), RecordBatches.ANY_EPOCH);
+            return isEqual;
+        } catch (CorruptDataException _) {
             return false;
         }
     }

@@ -51,23 +51,22 @@ final class MissingPageSearch {
                 return CompletableFuture.failedFuture(
                         new IOException("The store lists key=%s, but reported it as missing".formatted(pageKey)));
             }
-return listSegmentKeys(deletion, entries, pageKey);
-});
-}
+            return listSegmentKeys(deletion, entries, pageKey);
+        });
+    }
 
-/** Like {@link #findSegmentKeys}, also for a page that exists. */
-CompletableFuture<List<String>> listSegmentKeys(PendingDeletion deletion, PageEntries entries, String pageKey) {
-            if (deletion.reason() == PendingDeletion.Reason.COMPACTED) {
-                // Their offsets are still in the chain, so a listing cannot tell the replaced segments from their
-                // replacements.
-                LOG.warn(
-                        "The manifest page {} is missing or corrupt; any replaced segments that it listed stay in the bucket",
-                        pageKey);
-                return CompletableFuture.completedFuture(List.<String>of());
-            }
-            LOG.warn("The manifest page {} is missing or corrupt; listing the bucket to find its segments", pageKey);
-            return listCandidates().thenCompose(objects -> selectRemovedKeys(objects, deletion.partitionId(), entries));
-
+    /** Like {@link #findSegmentKeys}, also for a page that exists. */
+    CompletableFuture<List<String>> listSegmentKeys(PendingDeletion deletion, PageEntries entries, String pageKey) {
+        if (deletion.reason() == PendingDeletion.Reason.COMPACTED) {
+            // Their offsets are still in the chain, so a listing cannot tell the replaced segments from their
+            // replacements.
+            LOG.warn(
+                    "The manifest page {} is missing or corrupt; any replaced segments that it listed stay in the bucket",
+                    pageKey);
+            return CompletableFuture.completedFuture(List.<String>of());
+        }
+        LOG.warn("The manifest page {} is missing or corrupt; listing the bucket to find its segments", pageKey);
+        return listCandidates().thenCompose(objects -> selectRemovedKeys(objects, deletion.partitionId(), entries));
     }
 
     private synchronized CompletableFuture<List<ObjectSummary>> listCandidates() {

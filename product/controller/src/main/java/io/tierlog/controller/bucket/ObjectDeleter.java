@@ -1,7 +1,7 @@
 package io.tierlog.controller.bucket;
 
-import io.tierlog.common.format.CorruptDataException;
 import io.tierlog.common.PartitionId;
+import io.tierlog.common.format.CorruptDataException;
 import io.tierlog.common.io.Futures;
 import io.tierlog.metadata.OpenUpload;
 import io.tierlog.metadata.PageReference;
@@ -33,8 +33,8 @@ import java.util.stream.IntStream;
 final class ObjectDeleter {
     static final int MAX_KEYS_PER_CALL = 1000;
 
-/** One corrupt response does not justify a listing of the whole bucket. */
-private static final int MAX_CORRUPT_READ_COUNT = 4;
+    /** One corrupt response does not justify a listing of the whole bucket. */
+    private static final int MAX_CORRUPT_READ_COUNT = 4;
 
     private static final int CONCURRENCY = 8;
 
@@ -48,8 +48,8 @@ private static final int MAX_CORRUPT_READ_COUNT = 4;
      */
     private final Map<Long, BitSet> deletedEntryIndexes = new ConcurrentHashMap<>();
 
-/** By deletion id, how often its page has failed verification. */
-private final Map<Long, Integer> corruptReadCounts = new ConcurrentHashMap<>();
+    /** By deletion id, how often its page has failed verification. */
+    private final Map<Long, Integer> corruptReadCounts = new ConcurrentHashMap<>();
 
     ObjectDeleter(ObjectStore store, UUID clusterId, BucketMetrics metrics) {
         this.store = store;
@@ -112,15 +112,18 @@ private final Map<Long, Integer> corruptReadCounts = new ConcurrentHashMap<>();
                                 .toList(),
                         deletedEntryIndexes.computeIfAbsent(deletion.deletionId(), _ -> new BitSet())))
                 .exceptionallyCompose(error -> {
-Throwable cause = Futures.unwrapCause(error);
-CompletableFuture<List<String>> listedKeys = CompletableFuture.failedFuture(error);
-if (ObjectStoreException.hasReason(cause, ObjectStoreException.Reason.NOT_FOUND)) {
-listedKeys = search.findSegmentKeys(deletion, entries, pageKey);
-} else if (cause instanceof CorruptDataException && corruptReadCounts.merge(deletion.deletionId(), 1, Integer::sum) >= MAX_CORRUPT_READ_COUNT) {
-listedKeys = search.listSegmentKeys(deletion, entries, pageKey);
-}
-return listedKeys.thenCompose(keys -> deleteRemainingKeys(deletion.deletionId(), keys, new BitSet()));
-});
+                    Throwable cause = Futures.unwrapCause(error);
+                    CompletableFuture<List<String>> listedKeys = CompletableFuture.failedFuture(error);
+                    if (ObjectStoreException.hasReason(cause, ObjectStoreException.Reason.NOT_FOUND)) {
+                        listedKeys = search.findSegmentKeys(deletion, entries, pageKey);
+                    } else if (cause instanceof CorruptDataException
+                            && corruptReadCounts.merge(deletion.deletionId(), 1, Integer::sum)
+                                    >= MAX_CORRUPT_READ_COUNT) {
+                        listedKeys = search.listSegmentKeys(deletion, entries, pageKey);
+                    }
+                    return listedKeys.thenCompose(
+                            keys -> deleteRemainingKeys(deletion.deletionId(), keys, new BitSet()));
+                });
     }
 
     private CompletableFuture<Void> deleteRemainingKeys(long deletionId, List<String> keys, BitSet deletedIndexes) {
@@ -144,7 +147,7 @@ return listedKeys.thenCompose(keys -> deleteRemainingKeys(deletion.deletionId(),
                         new IOException("The store did not delete " + keys.get(failedIndex)));
             }
             deletedEntryIndexes.remove(deletionId);
-corruptReadCounts.remove(deletionId);
+            corruptReadCounts.remove(deletionId);
             return CompletableFuture.allOf();
         });
     }

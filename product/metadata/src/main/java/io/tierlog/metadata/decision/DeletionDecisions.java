@@ -74,7 +74,7 @@ final class DeletionDecisions {
     /** Makes a deleted topic visible. Another {@code name} starts a leader epoch, which separates the producers' sequences. */
     void restoreVisibility(Topic topic, String name) {
         entry.addRecord(new MetadataRecord.TopicVisibilityChanged(topic.topicId(), name, Topic.NOT_DELETED));
-suspendExpiry(topic);
+        suspendExpiry(topic);
         if (!name.equals(topic.getOriginalName())) {
             startNewSequences(topic);
         }

@@ -22,15 +22,14 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Everything about one log that a checkpoint stores. It performs no I/O. */
 public final class LogState implements ShardProducers.TableOwner {
     /** Bounds the epoch history of an idle partition. */
-private static final int MAX_MARKERS_PER_OFFSET = 64;
+    private static final int MAX_MARKERS_PER_OFFSET = 64;
 
-private final PartitionId partitionId;
+    private final PartitionId partitionId;
     private final Path directory;
     private final List<Segment> segments = new ArrayList<>();
     private final List<LocalSegment> segmentsView = Collections.unmodifiableList(segments);
@@ -223,13 +222,13 @@ private final PartitionId partitionId;
 
     void addEpochMarker(int epoch) {
         List<EpochStart> markers = new ArrayList<>(epochs);
-markers.add(new EpochStart(epoch, endOffset));
-int oldestIndex = markers.size() - 1 - MAX_MARKERS_PER_OFFSET;
-if (oldestIndex >= 0 && markers.get(oldestIndex).startOffset() == endOffset) {
-// The oldest stays, so a follower that ends in the removed epoch truncates no further than to it.
-markers.remove(oldestIndex + 1);
-}
-setEpochs(markers);
+        markers.add(new EpochStart(epoch, endOffset));
+        int oldestIndex = markers.size() - 1 - MAX_MARKERS_PER_OFFSET;
+        if (oldestIndex >= 0 && markers.get(oldestIndex).startOffset() == endOffset) {
+            // The oldest stays, so a follower that ends in the removed epoch truncates no further than to it.
+            markers.remove(oldestIndex + 1);
+        }
+        setEpochs(markers);
     }
 
     /** Returns the epoch markers that remain after a truncation to {@code position}. */

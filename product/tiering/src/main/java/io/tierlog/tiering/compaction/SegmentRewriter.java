@@ -16,9 +16,9 @@ import java.util.concurrent.CompletableFuture;
  */
 final class SegmentRewriter {
     /**
- * An object expires with its newest record, so merged records differ in age by at most this part of that record's age. That bounds the
- * extension of any retention, also of one that is set later.
- */
+     * An object expires with its newest record, so merged records differ in age by at most this part of that record's age. That bounds the
+     * extension of any retention, also of one that is set later.
+     */
     private static final int RETENTION_INTERVAL_COUNT = 8;
 
     private final CompactionResources resources;
@@ -87,10 +87,13 @@ final class SegmentRewriter {
         RemoteChain chain = replica.getChain();
         RemoteSegment firstEntry = group.getFirst().entry;
         long ageMs = replica.getImage().clusterTimeMs() - entry.commitTimeMs();
-long intervalMs = config.retentionMs() < 0 ? Long.MAX_VALUE : Long.highestOneBit(Math.max(1, ageMs / RETENTION_INTERVAL_COUNT));
+        long intervalMs = config.retentionMs() < 0
+                ? Long.MAX_VALUE
+                : Long.highestOneBit(Math.max(1, ageMs / RETENTION_INTERVAL_COUNT));
         return entry.startOffset() == group.getLast().entry.endOffset()
                 && groupBytes + sizeBytes <= config.segmentBytes()
-                // Each interval lies inside one of every larger size, so repeated merges cannot move a record from one to the next.
+                // Each interval lies inside one of every larger size, so repeated merges cannot move a record from one
+                // to the next.
                 && entry.commitTimeMs() / intervalMs == firstEntry.commitTimeMs() / intervalMs
                 && Objects.equals(chain.findPage(firstEntry.startOffset()), chain.findPage(entry.startOffset()));
     }

@@ -54,10 +54,10 @@ final class CircuitBreaker {
     }
 
     synchronized boolean isOpen() {
-return rejection != null;
-}
+        return rejection != null;
+    }
 
-synchronized void recordSuccess() {
+    synchronized void recordSuccess() {
         if (consecutiveFailureCount > 0) {
             consecutiveFailureCount = 0;
             failedKeys.clear();

@@ -48,10 +48,10 @@ final class ObjectUpload {
     }
 
     boolean isStoreFailing() {
-return client.isStoreFailing();
-}
+        return client.isStoreFailing();
+    }
 
-boolean isCancelled() {
+    boolean isCancelled() {
         return cancelled;
     }
 

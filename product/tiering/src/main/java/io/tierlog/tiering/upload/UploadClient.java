@@ -61,11 +61,11 @@ public final class UploadClient {
     }
 
     /** Returns whether the circuit breaker passes only probes. */
-boolean isStoreFailing() {
-return health.limitsWrites();
-}
+    boolean isStoreFailing() {
+        return health.limitsWrites();
+    }
 
-/** Makes one attempt, whose outcome is ignored. */
+    /** Makes one attempt, whose outcome is ignored. */
     void abortMultipartUpload(ObjectStore.MultipartUpload upload) {
         store.abortMultipartUpload(upload);
     }

@@ -2,8 +2,6 @@ package io.tierlog.simulation.control;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import io.tierlog.common.LogPosition;
 import io.tierlog.common.OffsetRange;
 import io.tierlog.common.PartitionId;
@@ -35,6 +33,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class BucketJobsTest {
     private static final int SEGMENT_RECORDS = 10;
@@ -124,16 +124,17 @@ class BucketJobsTest {
     }
 
     @ParameterizedTest
-@ValueSource(booleans = {false, true})
-void deletesExactlyTheExpiredSegmentsOfAMissingPage(boolean isCorrupt) {
+    @ValueSource(booleans = {false, true})
+    void deletesExactlyTheExpiredSegmentsOfAMissingPage(boolean isCorrupt) {
         List<String> keys = commitSegments(4);
         commitPage(3);
-        String pageKey = ObjectKeys.formatPageKey(clusterId, partitionId, getPartition().remoteLog().pages().getFirst());
-if (isCorrupt) {
-bucket.putObject(pageKey, new byte[100]);
-} else {
-bucket.removeObject(pageKey);
-}
+        String pageKey = ObjectKeys.formatPageKey(
+                clusterId, partitionId, getPartition().remoteLog().pages().getFirst());
+        if (isCorrupt) {
+            bucket.putObject(pageKey, new byte[100]);
+        } else {
+            bucket.removeObject(pageKey);
+        }
 
         expireSegments(3);
         simulation.runUntil(() -> cluster.getImage().deletionQueue().deletions().isEmpty(), Duration.ofMinutes(2));

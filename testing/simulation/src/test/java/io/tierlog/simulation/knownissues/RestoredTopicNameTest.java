@@ -2,11 +2,11 @@ package io.tierlog.simulation.knownissues;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.Map;
 import io.tierlog.common.PartitionId;
 import io.tierlog.metadata.rpc.ControllerRequest;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 /** A name that has passed to another topic after the snapshot of a restore. */
@@ -52,26 +52,27 @@ class RestoredTopicNameTest extends KnownIssueFixture {
     }
 
     @Test
-void suspendsTheRetentionOfAnAdoptedUndelete() {
-PartitionId orders = createTopic("orders", FIRST_BROKERS, Map.of("remote.ack.enable", "false", "retention.ms", "60000"));
-produceValue(orders, "first");
-cluster.flushPartition(orders, false);
-sendToController(new ControllerRequest.DeleteTopic(orders.topicId()));
-runForSeconds(120);
-// The snapshot of this change has the current cluster time.
-createTopic("other", FIRST_BROKERS, LOCAL_ACK);
-store.setOutage(true);
-cluster.sendToController(new ControllerRequest.UndeleteTopic(orders.topicId(), "orders"));
-runForSeconds(2);
-restoreControllers();
-startBrokers(ALL_BROKERS);
-runForSeconds(20);
+    void suspendsTheRetentionOfAnAdoptedUndelete() {
+        PartitionId orders =
+                createTopic("orders", FIRST_BROKERS, Map.of("remote.ack.enable", "false", "retention.ms", "60000"));
+        produceValue(orders, "first");
+        cluster.flushPartition(orders, false);
+        sendToController(new ControllerRequest.DeleteTopic(orders.topicId()));
+        runForSeconds(120);
+        // The snapshot of this change has the current cluster time.
+        createTopic("other", FIRST_BROKERS, LOCAL_ACK);
+        store.setOutage(true);
+        cluster.sendToController(new ControllerRequest.UndeleteTopic(orders.topicId(), "orders"));
+        runForSeconds(2);
+        restoreControllers();
+        startBrokers(ALL_BROKERS);
+        runForSeconds(20);
 
-assertThat(getRemoteLog(orders).logStartOffset()).isZero();
-assertThat(consumeTopic("orders")).containsExactly("first");
-}
+        assertThat(getRemoteLog(orders).logStartOffset()).isZero();
+        assertThat(consumeTopic("orders")).containsExactly("first");
+    }
 
-/** Broker 3 stays stopped, with assignments that are newer than every snapshot. */
+    /** Broker 3 stays stopped, with assignments that are newer than every snapshot. */
     private void restoreWithoutALateBroker() {
         store.setOutage(true);
         killBrokers(List.of(3));

@@ -1,12 +1,10 @@
 package io.tierlog.simulation.knownissues;
 
-import static io.tierlog.simulatedio.ExpectedFailures.assertPromise;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tierlog.common.PartitionId;
 import io.tierlog.metadata.RemoteLog;
 import io.tierlog.metadata.rpc.ControllerRequest;
-import io.tierlog.simulatedio.ExpectedFailure;
 import io.tierlog.simulatedio.SimulatedBucket;
 import io.tierlog.simulatedio.StoreCall;
 import io.tierlog.tiering.context.RemoteChain;
@@ -85,8 +83,6 @@ class StorageIssuesTest extends KnownIssueFixture {
         }
         runForSeconds(60);
 
-        assertThat(
-                        cluster.getBroker(1).findLog(orders).getEpochs().size())
-                .isLessThan(changeCount);
+        assertThat(cluster.getBroker(1).findLog(orders).getEpochs().size()).isLessThan(changeCount);
     }
 }

@@ -1,10 +1,8 @@
 package io.tierlog.simulation.scenarios;
 
-import static io.tierlog.simulatedio.ExpectedFailures.assertPromise;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tierlog.metadata.rpc.ControllerRequest;
-import io.tierlog.simulatedio.ExpectedFailure;
 import io.tierlog.simulatedio.StoreCall;
 import io.tierlog.simulatedio.StoreFault;
 import io.tierlog.simulation.fault.DeletionChanges;

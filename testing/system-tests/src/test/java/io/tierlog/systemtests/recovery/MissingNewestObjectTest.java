@@ -56,17 +56,20 @@ class MissingNewestObjectTest {
                 () -> !cluster.runCommand("status").stdout().contains(newestKey));
     }
 
-@Test
-void refusesTheDiscardOfRecordsThatABrokerStillHas() throws Exception {
-TestClients clients = cluster.start();
-clients.createTopic(new NewTopic(PARTITION.topic(), 1, (short) 3));
-clients.produceValues(PARTITION, List.of("first"));
-clients.flushTopic(PARTITION.topic());
-// The scrubber must not rewrite the object.
-RecoveryData.refuseUploads(cluster, "/data/");
-Files.delete(cluster.getObjectFile(RecoveryData.listSegmentKeys(cluster).getFirst()));
+    @Test
+    void refusesTheDiscardOfRecordsThatABrokerStillHas() throws Exception {
+        TestClients clients = cluster.start();
+        clients.createTopic(new NewTopic(PARTITION.topic(), 1, (short) 3));
+        clients.produceValues(PARTITION, List.of("first"));
+        clients.flushTopic(PARTITION.topic());
+        // The scrubber must not rewrite the object.
+        RecoveryData.refuseUploads(cluster, "/data/");
+        Files.delete(cluster.getObjectFile(RecoveryData.listSegmentKeys(cluster).getFirst()));
 
-assertThat(RecoveryData.discardObject(cluster, PARTITION, 0, true).requireExitCode(1).stderr()).contains("still has");
-assertThat(clients.readValues(PARTITION)).containsExactly("first");
-}
+        assertThat(RecoveryData.discardObject(cluster, PARTITION, 0, true)
+                        .requireExitCode(1)
+                        .stderr())
+                .contains("still has");
+        assertThat(clients.readValues(PARTITION)).containsExactly("first");
+    }
 }
