@@ -53,6 +53,26 @@ class ConnectionOrderTest {
                 .isPositive();
     }
 
+    @Test
+    @ExpectedFailure("A join that arrives after its member has left adds the member again")
+    void refusesDelayedJoinOfAMemberThatHasLeft() {
+        broker.runFor(1);
+        long connectionNanos = broker.openConnection();
+        broker.await(sendJoin(connectionNanos));
+        broker.await(broker.coordinator.handleConsumerHeartbeat(
+                new RequestOrigin("client", "/host", (short) 1, _ -> true, connectionNanos),
+                new ConsumerGroupHeartbeatRequestData()
+                        .setGroupId("billing")
+                        .setMemberId("member")
+                        .setMemberEpoch(-1)));
+
+        var join = sendJoin(oldConnectionNanos);
+        broker.runFor(1000);
+
+        assertThat(join).isDone();
+        assertPromise(() -> assertThat(join).isCompletedExceptionally());
+    }
+
     private CompletableFuture<ConsumerGroupHeartbeatResponseData> sendJoin(long connectionNanos) {
         return broker.coordinator.handleConsumerHeartbeat(
                 new RequestOrigin("client", "/host", (short) 1, _ -> true, connectionNanos),

@@ -1,5 +1,6 @@
 package io.tierlog.tiering;
 
+import static io.tierlog.simulatedio.ExpectedFailures.assertPromise;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.Unpooled;
@@ -8,6 +9,7 @@ import io.tierlog.common.transaction.AbortedTransaction;
 import io.tierlog.common.transaction.TransactionMarkers;
 import io.tierlog.metadata.RemoteLog;
 import io.tierlog.metadata.RemoteSegment;
+import io.tierlog.simulatedio.ExpectedFailure;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.apache.kafka.common.compress.Compression;
@@ -72,6 +74,26 @@ class TransactionGapTest {
 
         assertThat(readAbortedTransactions(fixture.leader.tieredLogs.getFirst(), 0))
                 .hasSize(committed ? 0 : 1);
+    }
+
+    @Test
+    @ExpectedFailure(
+            "After the newest object is discarded, the next upload changes the outcome of a transaction whose marker it had")
+    void keepsOneOutcomeOfATransactionWhoseMarkerIsInTheDiscardedNewestObject() {
+        appendTransaction(1, 0);
+        closeSegment();
+        appendMarker(1, true);
+        appendTransaction(2, 0);
+        appendMarker(2, false);
+        closeSegment();
+        fixture.discardObject(0, 1);
+        PartitionTiering tiering = fixture.leader.tieredLogs.getFirst();
+        List<AbortedTransaction> firstAnswer = readAbortedTransactions(tiering, 0);
+        fixture.appendRecord(0, 1);
+        closeSegment();
+
+        List<AbortedTransaction> laterAnswer = readAbortedTransactions(tiering, 0);
+        assertPromise(() -> assertThat(laterAnswer).isEqualTo(firstAnswer));
     }
 
     private List<AbortedTransaction> readAbortedTransactions(PartitionTiering tiering, long offset) {

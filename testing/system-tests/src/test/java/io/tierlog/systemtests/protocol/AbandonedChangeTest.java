@@ -1,14 +1,17 @@
 package io.tierlog.systemtests.protocol;
 
+import static io.tierlog.simulatedio.ExpectedFailures.assertPromise;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tierlog.cli.cluster.NodeName;
 import io.tierlog.server.operator.OperatorClient;
 import io.tierlog.server.operator.OperatorProtocol;
 import io.tierlog.server.operator.OperatorRequest;
+import io.tierlog.simulatedio.ExpectedFailure;
 import io.tierlog.systemtests.harness.TestCluster;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.common.config.ConfigResource;
@@ -79,6 +82,29 @@ class AbandonedChangeTest {
         assertThat(admin.listTopics().names().get()).doesNotContain("deleted");
         new OperatorClient(CLUSTER.getBootstrapServers(), Map.of()).sendRequest(request);
         assertThat(admin.listTopics().names().get()).contains("deleted");
+    }
+
+    /** KafkaJS, librdkafka's {@code request_timeout} and proxies keep the connection of a request that has timed out. */
+    @Test
+    @ExpectedFailure("A delayed deletion on a connection that stays open removes the re-created topic")
+    void keepsARecreatedTopicAfterADelayedDeletionOnAnOpenConnection() throws Exception {
+        createTopic("recreated");
+        var deletion = new DeleteTopicsRequestData()
+                .setTopicNames(List.of("recreated"))
+                .setTimeoutMs(30_000);
+        var address = CLUSTER.getLayout().getAddress(NodeName.nameBroker(1));
+        try (RawConnection delayed = new RawConnection(address)) {
+            delayed.call(new ApiVersionsRequestData(), 0);
+            try (RawConnection current = new RawConnection(address)) {
+                current.call(deletion, 5);
+            }
+            createTopic("recreated");
+
+            delayed.call(deletion, 5);
+        }
+
+        Set<String> names = admin.listTopics().names().get();
+        assertPromise(() -> assertThat(names).contains("recreated"));
     }
 
     private static void sendAbandonedFrame(byte[] frame) throws Exception {
