@@ -9,7 +9,7 @@ after 68 s, and most commits of the Java client failed.
 
 **Fix.** Once a commit has taken effect and waits only for the bucket, the connection starts the following commits and heartbeats, up to 128 requests or 64 KiB. They take effect in order, share uploads, and are answered in order.
 
-**Test.** `RemoteCommitTest.sharesUploadsBetweenTheAsynchronousCommitsOfOneConsumer` fails without the fix: 100 commits made 100 objects.
+**Test.** `RemoteCommitTest.sharesUploadsBetweenTheAsynchronousCommitsOfOneConsumer` fails without the fix: 100 commits made 100 objects. In the tester's script no commit fails now, and the Java client's slowest took 0.6 s on a loaded machine.
 
 **Cost.** Up to 64 KiB of requests on a connection, outside the request budget.
 

@@ -15,7 +15,7 @@ ListOffsets and the watermarks in responses are unchanged.
 **Rejected.** A gap up to the reservation after each restart of all replicas: a power loss would skip millions of offsets, and fence transactions, although nothing is lost.
 
 **Test.** `LostTailIssuesTest.reusesNoOffsetThatAConsumerHasRead` and `WitnessedReadTest.servesOnlyEarlierRecordsWithoutAQuorumAndTheStore` fail without the fix. The simulator's `OLD_DISKS` no longer waits a second before
-it rolls back such a topic.
+it rolls back such a topic. The tester's script stopped in its set-up, because its read now times out below the latest offset. A copy that takes the records of that read as the observed ones holds: only the first record was served.
 
 **Cost.** A live consumer gets a record when its producer gets the acknowledgement, one to two PUTs later than before. On a slow or failed store the metadata log bounds that delay: under 1 s in the simulator.
 If both fail, new records are not served. An `acks=1` producer causes as many PUTs as one with `acks=all`.
