@@ -9,6 +9,7 @@
 **Cause.** The fix assumed that a producer has one request in flight, and compared transactional offsets by partition, as for clients without an identity.
 
 **Fix.** Every request on an older connection is refused, and the connection is closed, as for plain commits. A transactional id orders all of its offsets.
+InitProducerId keeps the retriable error, with a note that other requests do not erase: another tester (a model) showed that a KafkaJS standby fails on a closed connection.
 
 **Tests.** `ConnectionOrderTest` and `DelayedRequestTest.fencesABusyProducerFromAnOlderConnection`. Two earlier cases expected the retriable error, and now expect the closed connection.
 

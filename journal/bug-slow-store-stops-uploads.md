@@ -9,11 +9,13 @@
 - Less concurrency: six brokers with one part each still share less than the assumed rate, and one hanging PUT would block all others.
 - Longer timeouts after every timeout: after a long outage, a hanging PUT would delay the backlog for about as long again.
 
-**Fix.** `UploadTimeouts` triples the timeout of bodies of that size, up to 81 times, only if the store answers a HEAD request after the
+**Fix.** `UploadTimeouts` triples the timeout of bodies of that size, up to 81 times, only if the store answers an empty UploadPart of an absent upload after the
 timeout. A faster upload lowers it again. The HTTP client's socket timeout would still cut such a call, so these calls use a second client.
 
-**Test.** `SlowStoreTest`.
+The first version probed with HEAD. An independent tester (a model) let only PUTs hang for 70 s, and the next upload came 126 s after the stall.
 
-**Cost.** The first timeout's bytes are sent twice. In an outage that drops packets, a failed PUT is reported up to 3 s later. If only PUTs hang, their retries become rarer.
+**Tests.** `SlowStoreTest`, which waits for four transfer times, and `S3ObjectStoreFaultTest.keepsTheTimeoutWhileOnlyWritesHang`.
+
+**Cost.** The first timeout's bytes are sent twice. In an outage that drops packets, a failed PUT is reported up to 3 s later. A stall that begins while the timeouts are extended ends only with those.
 
 **Remains.** Downloads, and conditional PUTs below 1 MiB, keep the fixed timeout.

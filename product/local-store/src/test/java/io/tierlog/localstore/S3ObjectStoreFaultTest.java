@@ -32,6 +32,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -84,6 +85,19 @@ class S3ObjectStoreFaultTest {
         assertThat(metrics.getValue("store_uploaded_bytes_total")).isEqualTo(content.length);
         assertThat(metrics.getValue("store_downloaded_bytes_total")).isEqualTo(1000);
         assertThat(metrics.getValue("store_errors_total")).isZero();
+    }
+
+    @Test
+    void keepsTheTimeoutWhileOnlyWritesHang() {
+        var config = createConfig(proxy.getEndpoint(), BUCKET).withBaseTimeout(Duration.ofSeconds(1));
+        proxy.setRules(FaultRule.addLatency(Duration.ofHours(1)).withMethod("PUT"));
+        try (S3ObjectStore hangingStore = new S3ObjectStore(config, new Metrics())) {
+            for (int attempt = 0; attempt < 5; attempt++) {
+                assertThat(hangingStore.putObject(KEY, ByteBuffer.allocate(10)))
+                        .failsWithin(Duration.ofSeconds(20))
+                        .withThrowableOfType(ExecutionException.class);
+            }
+        }
     }
 
     @Test

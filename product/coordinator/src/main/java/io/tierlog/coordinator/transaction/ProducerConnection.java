@@ -9,6 +9,7 @@ import org.apache.kafka.common.protocol.Errors;
  */
 final class ProducerConnection {
     private long minConnectionNanos = Long.MIN_VALUE;
+    private long refusedInitNanos = Long.MIN_VALUE;
 
     /** Treats the connections that were accepted before {@code connectionNanos} as possibly abandoned. */
     void setConnection(long connectionNanos) {
@@ -26,5 +27,19 @@ final class ProducerConnection {
                     "transactionalId=%s may have sent later requests on a newer connection".formatted(transactionalId));
         }
         setConnection(connectionNanos);
+    }
+
+    /**
+     * Throws a retriable error for the first InitProducerId of a possibly abandoned connection. No client pipelines two of them, so
+     * the second is a retry. KafkaJS would not repeat it after a closed connection.
+     */
+    void admitInitialization(String transactionalId, long connectionNanos) {
+        if (connectionNanos < minConnectionNanos && connectionNanos != refusedInitNanos) {
+            refusedInitNanos = connectionNanos;
+            throw new RequestException(
+                    Errors.CONCURRENT_TRANSACTIONS,
+                    "transactionalId=%s has a newer connection".formatted(transactionalId));
+        }
+        refusedInitNanos = Long.MIN_VALUE;
     }
 }

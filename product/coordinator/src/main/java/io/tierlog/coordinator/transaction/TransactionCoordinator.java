@@ -135,7 +135,7 @@ public final class TransactionCoordinator {
         return allocation.thenCompose(_ -> {
             TransactionalId known = table.findId(name);
             if (known != null) {
-                known.connection.admitRequest(name, connectionNanos);
+                known.connection.admitInitialization(name, connectionNanos);
             }
             TransactionalId id = replaceProducer(name, timeoutMs, expected);
             id.connection.setConnection(connectionNanos);

@@ -16,6 +16,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 import javax.net.ssl.SSLHandshakeException;
 import org.jspecify.annotations.Nullable;
@@ -23,6 +24,7 @@ import software.amazon.awssdk.awscore.AwsRequestOverrideConfiguration;
 import software.amazon.awssdk.core.exception.ApiCallTimeoutException;
 import software.amazon.awssdk.core.exception.SdkClientException;
 import software.amazon.awssdk.core.exception.SdkException;
+import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.http.TlsTrustManagersProvider;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.S3Exception;
@@ -39,7 +41,8 @@ final class S3CallExecutor implements AutoCloseable {
         void execute(S3Client client, AwsRequestOverrideConfiguration timeout) throws IOException;
     }
 
-    private static final int PROBE_TIMEOUT_DIVISOR = 5;
+    private static final String ABSENT_UPLOAD_ID = "probe";
+    private static final int PROBE_WAIT_DIVISOR = 5;
 
     private final S3Config config;
     private final @Nullable TlsTrustManagersProvider trustManagers;
@@ -96,8 +99,14 @@ final class S3CallExecutor implements AutoCloseable {
                 uploadTimeouts.recordSuccess(bodyBytes, Duration.ofNanos(System.nanoTime() - startNanos));
                 return result;
             } catch (IOException | SdkException failure) {
-                if (classifyFailure(failure) == Reason.TIMED_OUT && isStoreAnswering(key)) {
-                    uploadTimeouts.recordSlowUpload(bodyBytes, timeout);
+                if (classifyFailure(failure) == Reason.TIMED_OUT) {
+                    // A congested link delays the probe too. A late result applies to the attempt after the next.
+                    submitTask(executor, "UploadPart", key, () -> isStoreAnswering(key))
+                            .thenAccept(isAnswering -> uploadTimeouts.recordTimeout(bodyBytes, timeout, isAnswering))
+                            .copy()
+                            .orTimeout(config.baseTimeout().toMillis() / PROBE_WAIT_DIVISOR, TimeUnit.MILLISECONDS)
+                            .exceptionally(_ -> null)
+                            .join();
                 }
                 throw failure;
             }
@@ -106,12 +115,17 @@ final class S3CallExecutor implements AutoCloseable {
 
     /** Distinguishes a slow store from an unreachable one, after whose return a long timeout would delay the next attempt. */
     private boolean isStoreAnswering(String key) throws IOException {
-        requestCount.increment();
         try {
             executeCall(
-                    config.baseTimeout().dividedBy(PROBE_TIMEOUT_DIVISOR),
-                    (client, timeout) -> client.headObject(request ->
-                            request.bucket(config.store().bucket()).key(key).overrideConfiguration(timeout)));
+                    config.baseTimeout(),
+                    // A write without a body or an effect, since a store may answer reads while its writes hang.
+                    (client, timeout) -> client.uploadPart(
+                            request -> request.bucket(config.store().bucket())
+                                    .key(key)
+                                    .uploadId(ABSENT_UPLOAD_ID)
+                                    .partNumber(1)
+                                    .overrideConfiguration(timeout),
+                            RequestBody.empty()));
             return true;
         } catch (SdkException failure) {
             return failure instanceof S3Exception response && response.statusCode() < 500;

@@ -26,9 +26,13 @@ final class UploadTimeouts {
                 .multipliedBy(factorsBySizeClass.getOrDefault(getSizeClass(bodyBytes), 1));
     }
 
-    /** Records that an upload has exceeded {@code timeout} on a store that answers other calls. */
-    void recordSlowUpload(int bodyBytes, Duration timeout) {
-        factorsBySizeClass.merge(getSizeClass(bodyBytes), computeFactor(bodyBytes, timeout), Math::max);
+    /** Records that an upload has exceeded {@code timeout}, and whether the store then answered a write without a body. */
+    void recordTimeout(int bodyBytes, Duration timeout, boolean isStoreAnswering) {
+        if (isStoreAnswering) {
+            factorsBySizeClass.merge(getSizeClass(bodyBytes), computeFactor(bodyBytes, timeout), Math::max);
+        } else {
+            factorsBySizeClass.clear();
+        }
     }
 
     void recordSuccess(int bodyBytes, Duration duration) {

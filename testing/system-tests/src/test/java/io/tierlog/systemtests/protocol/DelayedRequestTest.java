@@ -150,7 +150,11 @@ class DelayedRequestTest {
             assertThatThrownBy(() -> stageOffset(delayedOffset, producer, 10)).isInstanceOf(EOFException.class);
             assertThatThrownBy(() -> endTransaction(delayedEnd, "writer", producer, false))
                     .isInstanceOf(EOFException.class);
-            assertThatThrownBy(() -> delayedInit.call(init, 4)).isInstanceOf(EOFException.class);
+            // KafkaJS does not repeat this request after a closed connection.
+            assertThat(Errors.forCode(delayedInit
+                            .<InitProducerIdResponseData>call(init, 4)
+                            .errorCode()))
+                    .isEqualTo(Errors.CONCURRENT_TRANSACTIONS);
             assertThat(endTransaction(current, "writer", producer, true)).isEqualTo(Errors.NONE);
             assertThat(fetchStableOffset("billing")).isEqualTo(20);
         }
