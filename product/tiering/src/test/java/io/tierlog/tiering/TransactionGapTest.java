@@ -3,6 +3,7 @@ package io.tierlog.tiering;
 import static io.tierlog.simulatedio.ExpectedFailures.assertPromise;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Duration;
 import io.netty.buffer.Unpooled;
 import io.tierlog.common.OffsetRange;
 import io.tierlog.common.transaction.AbortedTransaction;
@@ -77,26 +78,26 @@ class TransactionGapTest {
     }
 
     @Test
-    @ExpectedFailure(
-            "After the newest object is discarded, the next upload changes the outcome of a transaction whose marker it had")
-    void keepsOneOutcomeOfATransactionWhoseMarkerIsInTheDiscardedNewestObject() {
-        appendTransaction(1, 0);
-        closeSegment();
-        appendMarker(1, true);
-        appendTransaction(2, 0);
-        appendMarker(2, false);
-        closeSegment();
-        fixture.discardObject(0, 1);
-        PartitionTiering tiering = fixture.leader.tieredLogs.getFirst();
-        List<AbortedTransaction> firstAnswer = readAbortedTransactions(tiering, 0);
-        fixture.appendRecord(0, 1);
-        closeSegment();
+void changesNoOutcomeAtTheUploadAfterADiscardedObject() {
+appendTransaction(1, 0);
+closeSegment();
+appendMarker(1, true);
+appendTransaction(2, 0);
+appendMarker(2, false);
+closeSegment();
+fixture.discardObject(0, 1);
+PartitionTiering tiering = fixture.leader.tieredLogs.getFirst();
+var earlyRead = tiering.readStableBatches(0, 4, 4096, true, "reader");
+fixture.simulation.runFor(Duration.ofSeconds(5));
+fixture.appendRecord(0, 1);
+closeSegment();
 
-        List<AbortedTransaction> laterAnswer = readAbortedTransactions(tiering, 0);
-        assertPromise(() -> assertThat(laterAnswer).isEqualTo(firstAnswer));
-    }
+var earlyResult = fixture.simulation.await(earlyRead);
+earlyResult.discardBatches();
+assertThat(earlyResult.getAbortedTransactions()).isEqualTo(readAbortedTransactions(tiering, 0));
+}
 
-    private List<AbortedTransaction> readAbortedTransactions(PartitionTiering tiering, long offset) {
+private List<AbortedTransaction> readAbortedTransactions(PartitionTiering tiering, long offset) {
         var result = fixture.simulation.await(
                 tiering.readStableBatches(offset, fixture.getRemoteLog(0).endOffset(), 4096, true, "reader"));
         result.discardBatches();

@@ -1,5 +1,6 @@
 package io.tierlog.tiering.read;
 
+import java.io.IOException;
 import io.tierlog.common.OffsetRange;
 import io.tierlog.common.SortedLists;
 import io.tierlog.common.transaction.AbortedTransaction;
@@ -57,9 +58,15 @@ final class AbortedTransactionSearch {
     private CompletableFuture<Void> searchEntries(List<RemoteSegment> entries) {
         CompletableFuture<Void> loads = CompletableFuture.completedFuture(null);
         for (RemoteSegment entry : entries) {
-            if (countsAsGap(entry)) {
-                continue;
-            }
+            if (chain.remoteLog().isDiscarded(entry)) {
+if (hasOnlyCommits(entry)) {
+// Its last stable offset does not end the search: a leader that has resumed without it may abort a transaction later.
+previousEntry = entry;
+} else if (chain.remoteLog().skipGaps(entry.endOffset()) >= chain.remoteLog().endOffset()) {
+return CompletableFuture.failedFuture(new IOException("Only the next upload of partition=%s shows which transactions have ended in the discarded object at offset=%d".formatted(chain.partitionId(), entry.startOffset())));
+}
+continue;
+}
             RemoteSegment previous = previousEntry;
             previousEntry = entry;
             // Entries are compacted in offset order, so no aborted record precedes a compacted one.
@@ -84,22 +91,14 @@ final class AbortedTransactionSearch {
                 : loads.thenCompose(_ -> searchFrom(entries.getLast().endOffset()));
     }
 
-    /**
-     * Returns whether the outcomes in a discarded object are unknown. An entry without aborts proves them, unless another gap adjoins it.
-     * Only a later object shows which transactions have ended in a gap, so without one the aborts of {@code entry} fail the search.
-     */
-    private boolean countsAsGap(RemoteSegment entry) {
-        RemoteLog log = chain.remoteLog();
-        if (!log.isDiscarded(entry)) {
-            return false;
-        }
-        long nextOffset = log.skipGaps(entry.endOffset());
-        boolean adjoinsGap = nextOffset > entry.endOffset()
-                || (previousEntry != null && previousEntry.endOffset() < entry.startOffset());
-        return nextOffset < log.endOffset() && (adjoinsGap || !entry.hasFooter() || entry.abortedOffsetCount() > 0);
-    }
+    /** Returns whether no marker is lost with the discarded {@code entry}: it has no abort, and no other gap adjoins it. */
+private boolean hasOnlyCommits(RemoteSegment entry) {
+return entry.hasFooter() && entry.abortedOffsetCount() == 0
+&& chain.remoteLog().skipGaps(entry.endOffset()) == entry.endOffset()
+&& (previousEntry == null || previousEntry.endOffset() == entry.startOffset());
+}
 
-    /**
+/**
      * Aborts the transactions whose markers are in the gap between two entries. Such a gap lies below an object that a recovery
      * has attached, so no leader has seen them open after it. A read never crosses a gap, so clients need no marker.
      */
