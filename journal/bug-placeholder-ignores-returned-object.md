@@ -8,3 +8,4 @@
 - **Test.** `RestoreIssuesTest.servesAnObjectThatIsPutBackAfterARestore` failed before the fix.
 - **Cost.** 256 listings for each placeholder, every 10 s at first and then once a minute.
 - **What remains.** A placeholder that has moved into a manifest page, after at most 48 later segments, is no longer replaced: the controller does not write pages. It can only be given up.
+  From the code, not tested: a shorter object of an interrupted recovery can take the placeholder's start, after which the real one no longer matches.

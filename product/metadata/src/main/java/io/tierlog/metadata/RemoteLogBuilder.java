@@ -248,6 +248,7 @@ final class RemoteLogBuilder {
     }
 
     void discardObject(OffsetRange offsets) {
+        recordCheck(offsets, false);
         gaps = Stream.concat(gaps.stream(), Stream.of(offsets))
                 .sorted(Comparator.comparingLong(OffsetRange::startOffset))
                 .toList();

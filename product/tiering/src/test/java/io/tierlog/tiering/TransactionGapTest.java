@@ -1,16 +1,14 @@
 package io.tierlog.tiering;
 
-import static io.tierlog.simulatedio.ExpectedFailures.assertPromise;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.time.Duration;
 import io.netty.buffer.Unpooled;
 import io.tierlog.common.OffsetRange;
 import io.tierlog.common.transaction.AbortedTransaction;
 import io.tierlog.common.transaction.TransactionMarkers;
 import io.tierlog.metadata.RemoteLog;
 import io.tierlog.metadata.RemoteSegment;
-import io.tierlog.simulatedio.ExpectedFailure;
+import java.time.Duration;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.apache.kafka.common.compress.Compression;
@@ -78,26 +76,26 @@ class TransactionGapTest {
     }
 
     @Test
-void changesNoOutcomeAtTheUploadAfterADiscardedObject() {
-appendTransaction(1, 0);
-closeSegment();
-appendMarker(1, true);
-appendTransaction(2, 0);
-appendMarker(2, false);
-closeSegment();
-fixture.discardObject(0, 1);
-PartitionTiering tiering = fixture.leader.tieredLogs.getFirst();
-var earlyRead = tiering.readStableBatches(0, 4, 4096, true, "reader");
-fixture.simulation.runFor(Duration.ofSeconds(5));
-fixture.appendRecord(0, 1);
-closeSegment();
+    void changesNoOutcomeAtTheUploadAfterADiscardedObject() {
+        appendTransaction(1, 0);
+        closeSegment();
+        appendMarker(1, true);
+        appendTransaction(2, 0);
+        appendMarker(2, false);
+        closeSegment();
+        fixture.discardObject(0, 1);
+        PartitionTiering tiering = fixture.leader.tieredLogs.getFirst();
+        var earlyRead = tiering.readStableBatches(0, 4, 4096, true, "reader");
+        fixture.simulation.runFor(Duration.ofSeconds(5));
+        fixture.appendRecord(0, 1);
+        closeSegment();
 
-var earlyResult = fixture.simulation.await(earlyRead);
-earlyResult.discardBatches();
-assertThat(earlyResult.getAbortedTransactions()).isEqualTo(readAbortedTransactions(tiering, 0));
-}
+        var earlyResult = fixture.simulation.await(earlyRead);
+        earlyResult.discardBatches();
+        assertThat(earlyResult.getAbortedTransactions()).isEqualTo(readAbortedTransactions(tiering, 0));
+    }
 
-private List<AbortedTransaction> readAbortedTransactions(PartitionTiering tiering, long offset) {
+    private List<AbortedTransaction> readAbortedTransactions(PartitionTiering tiering, long offset) {
         var result = fixture.simulation.await(
                 tiering.readStableBatches(offset, fixture.getRemoteLog(0).endOffset(), 4096, true, "reader"));
         result.discardBatches();

@@ -51,6 +51,7 @@ final class DiscardDecisions {
     ControllerRequest.DiscardedTail discardTail(ControllerRequest.DiscardTail request) {
         RemoteLog log = entry.requirePartition(request.partitionId()).remoteLog();
         List<OffsetRange> ranges = new ArrayList<>();
+        List<MetadataRecord> records = new ArrayList<>();
         for (TailStream stream : entry.getImage().tail().streams().values()) {
             if (stream.trimSequence() >= stream.endSequence()) {
                 continue;
@@ -67,10 +68,17 @@ final class DiscardDecisions {
                 }
             }
             if (!request.validateOnly() && keptExtents.size() < stream.extents().size()) {
-                entry.addRecord(new MetadataRecord.TailStreamChanged(
+                records.add(new MetadataRecord.TailStreamChanged(
                         stream.withSeal(stream.endSequence(), List.copyOf(keptExtents), stream.statusTimeMs())));
             }
         }
+        for (OffsetRange range : ranges) {
+            HoldDecisions.requireNoHoldBelow(
+                    entry.requireTopic(request.partitionId().topicId()),
+                    request.partitionId().index(),
+                    range.endOffset());
+        }
+        records.forEach(entry::addRecord);
         return new ControllerRequest.DiscardedTail(List.copyOf(ranges));
     }
 

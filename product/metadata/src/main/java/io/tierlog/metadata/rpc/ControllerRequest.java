@@ -299,7 +299,7 @@ public sealed interface ControllerRequest<R> {
     /** Turns the offsets of one lost segment object into a gap. Idempotent; rejected if a hold covers one. */
     record DiscardObject(PartitionId partitionId, OffsetRange offsets) implements ControllerRequest<Done> {}
 
-    /** Lets the tail objects be deleted that have records inside the partition's gaps, unless {@code validateOnly} is set. */
+    /** Lets the tail objects be deleted that have records inside the partition's gaps, unless {@code validateOnly} is set. Rejected if a hold covers one. */
     record DiscardTail(PartitionId partitionId, boolean validateOnly) implements ControllerRequest<DiscardedTail> {}
 
     /** The offsets inside gaps that the tail objects had. */

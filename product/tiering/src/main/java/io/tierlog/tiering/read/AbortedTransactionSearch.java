@@ -1,14 +1,13 @@
 package io.tierlog.tiering.read;
 
-import java.io.IOException;
 import io.tierlog.common.OffsetRange;
 import io.tierlog.common.SortedLists;
 import io.tierlog.common.transaction.AbortedTransaction;
 import io.tierlog.common.transaction.OpenTransaction;
-import io.tierlog.metadata.RemoteLog;
 import io.tierlog.metadata.RemoteSegment;
 import io.tierlog.objectformat.SegmentFooter;
 import io.tierlog.tiering.context.RemoteChain;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -59,14 +58,18 @@ final class AbortedTransactionSearch {
         CompletableFuture<Void> loads = CompletableFuture.completedFuture(null);
         for (RemoteSegment entry : entries) {
             if (chain.remoteLog().isDiscarded(entry)) {
-if (hasOnlyCommits(entry)) {
-// Its last stable offset does not end the search: a leader that has resumed without it may abort a transaction later.
-previousEntry = entry;
-} else if (chain.remoteLog().skipGaps(entry.endOffset()) >= chain.remoteLog().endOffset()) {
-return CompletableFuture.failedFuture(new IOException("Only the next upload of partition=%s shows which transactions have ended in the discarded object at offset=%d".formatted(chain.partitionId(), entry.startOffset())));
-}
-continue;
-}
+                if (hasOnlyCommits(entry)) {
+                    // Its last stable offset does not end the search: a leader that has resumed without it may abort a
+                    // transaction later.
+                    previousEntry = entry;
+                } else if (chain.remoteLog().skipGaps(entry.endOffset())
+                        >= chain.remoteLog().endOffset()) {
+                    return CompletableFuture.failedFuture(new IOException(
+                            "Only the next upload of partition=%s shows which transactions have ended in the discarded object at offset=%d"
+                                    .formatted(chain.partitionId(), entry.startOffset())));
+                }
+                continue;
+            }
             RemoteSegment previous = previousEntry;
             previousEntry = entry;
             // Entries are compacted in offset order, so no aborted record precedes a compacted one.
@@ -92,13 +95,14 @@ continue;
     }
 
     /** Returns whether no marker is lost with the discarded {@code entry}: it has no abort, and no other gap adjoins it. */
-private boolean hasOnlyCommits(RemoteSegment entry) {
-return entry.hasFooter() && entry.abortedOffsetCount() == 0
-&& chain.remoteLog().skipGaps(entry.endOffset()) == entry.endOffset()
-&& (previousEntry == null || previousEntry.endOffset() == entry.startOffset());
-}
+    private boolean hasOnlyCommits(RemoteSegment entry) {
+        return entry.hasFooter()
+                && entry.abortedOffsetCount() == 0
+                && chain.remoteLog().skipGaps(entry.endOffset()) == entry.endOffset()
+                && (previousEntry == null || previousEntry.endOffset() == entry.startOffset());
+    }
 
-/**
+    /**
      * Aborts the transactions whose markers are in the gap between two entries. Such a gap lies below an object that a recovery
      * has attached, so no leader has seen them open after it. A read never crosses a gap, so clients need no marker.
      */

@@ -105,6 +105,8 @@ final class ObjectCheck {
                         return CompletableFuture.completedFuture(new Progress(limitOffset));
                     }
                     if (chain.remoteLog().isDiscarded(entry.get())) {
+                        // A report of its damage may have arrived after the discard.
+                        reportCheck(entry.get().startOffset(), entry.get().endOffset(), false);
                         return CompletableFuture.completedFuture(
                                 new Progress(entry.get().endOffset()));
                     }

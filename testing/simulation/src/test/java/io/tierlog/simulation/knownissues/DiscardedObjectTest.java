@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tierlog.common.OffsetRange;
 import io.tierlog.common.PartitionId;
+import io.tierlog.metadata.Hold;
 import io.tierlog.metadata.rpc.ControllerRequest;
 import io.tierlog.objectformat.ObjectKeys;
 import java.util.ArrayList;
@@ -39,6 +40,7 @@ class DiscardedObjectTest extends KnownIssueFixture {
         runForSeconds(15);
 
         OffsetRange lostOffsets = new OffsetRange(lostOffset, lostOffset + 1);
+        sendToController(new ControllerRequest.ReportObjectCheck(orders, lostOffsets, true));
         sendToController(new ControllerRequest.DiscardObject(orders, lostOffsets));
 
         assertThat(produceValue(orders, "later")).isEqualTo(SEGMENT_COUNT);
@@ -46,6 +48,8 @@ class DiscardedObjectTest extends KnownIssueFixture {
         expectedValues.add("later");
         assertThat(consumeValues(orders).values()).containsExactlyElementsOf(expectedValues);
         assertThat(getRemoteLog(orders).gaps()).containsExactly(lostOffsets);
+        runForSeconds(30);
+        assertThat(getRemoteLog(orders).damagedRanges()).isEmpty();
     }
 
     @Test
@@ -73,6 +77,13 @@ class DiscardedObjectTest extends KnownIssueFixture {
                 .containsExactly(new OffsetRange(1, 3));
         runForSeconds(60);
         assertThat(store.getBucket().getKeys()).containsAll(keys);
+
+        sendToController(
+                new ControllerRequest.CreateHold(orders.topicId(), new Hold("audit", "earliest", List.of(), 0)));
+        assertThat(awaitResult(cluster.sendToController(new ControllerRequest.DiscardTail(orders, false))))
+                .as("the result under a hold")
+                .isEmpty();
+        sendToController(new ControllerRequest.DeleteHold("audit"));
 
         sendToController(new ControllerRequest.DiscardTail(orders, false));
         runForSeconds(60);
