@@ -303,6 +303,26 @@ class TransactionIssuesTest extends KnownIssueFixture {
     }
 
     @Test
+    @ExpectedFailure(
+            "An abort that was delivered while remote.ack.enable was off can be lost after the setting has returned")
+    void commitsNoTransactionThatWasAbortedWhileTheSettingWasOff() {
+        PartitionId orders = createTopic("orders", LAST_BROKERS, REMOTE_ACK);
+        producer = transactions.startProducer(true, LONG_TIMEOUT);
+        Transaction transaction = writeTransaction(orders);
+        store.setOutage(true);
+        changeSettings(orders, LOCAL_ACK);
+        cluster.callLeader(orders, service -> service.abortTransaction(orders, producer.getProducer()));
+        runForSeconds(20);
+        assertThat(listFirstOpenOffsets(orders)).doesNotContainValue(0L);
+        changeSettings(orders, REMOTE_ACK);
+        eraseBrokers(ALL_BROKERS);
+        recoverPartitions();
+
+        boolean committed = commitTransaction(transaction);
+        assertPromise(() -> assertThat(committed).isFalse());
+    }
+
+    @Test
     void abortsAtTheTimeoutInAPartitionThatAcceptsWritesDuringAStoreOutage() {
         PartitionId billing = createTopic("billing", LAST_BROKERS, REMOTE_ACK);
         PartitionId orders = createTopic("orders", LAST_BROKERS, LOCAL_ACK);
