@@ -1,5 +1,6 @@
 package io.tierlog.tiering;
 
+import static io.tierlog.simulatedio.ExpectedFailures.assertPromise;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.github.luben.zstd.Zstd;
@@ -17,6 +18,7 @@ import io.tierlog.metadata.OpenUpload;
 import io.tierlog.metadata.RemoteSegment;
 import io.tierlog.metadata.rpc.ControllerRequest;
 import io.tierlog.objectformat.ObjectKeys;
+import io.tierlog.simulatedio.ExpectedFailure;
 import io.tierlog.storage.TimestampMatch;
 import io.tierlog.tiering.compaction.CompactorConfig;
 import io.tierlog.tiering.read.ColdReadConfig;
@@ -396,7 +398,21 @@ class CompactionTest {
 
     @Test
     void expiresARecordOnTimeAfterTheRetentionIsLowered() {
-        createFixture("cleanup.policy=compact,delete");
+        assertThat(listKeysAfterShorteningRetention("cleanup.policy=compact,delete"))
+                .containsExactly("hot");
+    }
+
+    @Test
+    @ExpectedFailure("An object that was merged without a time limit expires only with its newest record")
+    void expiresARecordOnTimeAfterARetentionIsFirstSet() {
+        List<String> keys = listKeysAfterShorteningRetention("cleanup.policy=compact,delete", "retention.ms=-1");
+
+        assertPromise(() -> assertThat(keys).containsExactly("hot"));
+    }
+
+    /** Returns the keys when the key "old" has exceeded the new retention by more than an eighth. */
+    private List<String> listKeysAfterShorteningRetention(String... initialSettings) {
+        createFixture(initialSettings);
         writeSegment("old=1", "hot=0");
         fixture.simulation.runFor(Duration.ofSeconds(60));
         writeSegment("hot=1", "hot=2");
@@ -405,8 +421,7 @@ class CompactionTest {
         fixture.alterSettings("retention.ms=80000");
         fixture.simulation.runFor(Duration.ofSeconds(25));
 
-        List<Entry> entries = readEntries();
-        assertThat(entries).map(Entry::key).containsExactly("hot");
+        return readEntries().stream().map(Entry::key).toList();
     }
 
     @Test

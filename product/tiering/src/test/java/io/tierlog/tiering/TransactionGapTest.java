@@ -1,5 +1,6 @@
 package io.tierlog.tiering;
 
+import static io.tierlog.simulatedio.ExpectedFailures.assertPromise;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.Unpooled;
@@ -8,6 +9,7 @@ import io.tierlog.common.transaction.AbortedTransaction;
 import io.tierlog.common.transaction.TransactionMarkers;
 import io.tierlog.metadata.RemoteLog;
 import io.tierlog.metadata.RemoteSegment;
+import io.tierlog.simulatedio.ExpectedFailure;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.LongStream;
@@ -77,13 +79,7 @@ class TransactionGapTest {
 
     @Test
     void changesNoOutcomeAtTheUploadAfterADiscardedObject() {
-        appendTransaction(1, 0);
-        closeSegment();
-        appendMarker(1, true);
-        appendTransaction(2, 0);
-        appendMarker(2, false);
-        closeSegment();
-        fixture.discardObject(0, 1);
+        discardNewestObjectWithMarkers();
         PartitionTiering tiering = fixture.leader.tieredLogs.getFirst();
         var earlyRead = tiering.readStableBatches(0, 4, 4096, true, "reader");
         fixture.simulation.runFor(Duration.ofSeconds(5));
@@ -93,6 +89,29 @@ class TransactionGapTest {
         var earlyResult = fixture.simulation.await(earlyRead);
         earlyResult.discardBatches();
         assertThat(earlyResult.getAbortedTransactions()).isEqualTo(readAbortedTransactions(tiering, 0));
+    }
+
+    @Test
+    @ExpectedFailure(
+            "After the newest object with an abort marker is discarded, read_committed waits for the next upload")
+    void servesATransactionBeforeADiscardedNewestObjectWithoutAFurtherUpload() {
+        discardNewestObjectWithMarkers();
+
+        var read = fixture.leader.tieredLogs.getFirst().readStableBatches(0, 4, 4096, true, "reader");
+        fixture.simulation.runFor(Duration.ofMinutes(1));
+
+        assertPromise(() -> assertThat(read).isCompleted());
+        read.join().discardBatches();
+    }
+
+    private void discardNewestObjectWithMarkers() {
+        appendTransaction(1, 0);
+        closeSegment();
+        appendMarker(1, true);
+        appendTransaction(2, 0);
+        appendMarker(2, false);
+        closeSegment();
+        fixture.discardObject(0, 1);
     }
 
     private List<AbortedTransaction> readAbortedTransactions(PartitionTiering tiering, long offset) {

@@ -1,8 +1,10 @@
 package io.tierlog.simulation.scenarios;
 
+import static io.tierlog.simulatedio.ExpectedFailures.assertPromise;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tierlog.metadata.rpc.ControllerRequest;
+import io.tierlog.simulatedio.ExpectedFailure;
 import io.tierlog.simulatedio.StoreCall;
 import io.tierlog.simulatedio.StoreFault;
 import io.tierlog.simulation.fault.DeletionChanges;
@@ -10,12 +12,30 @@ import java.time.Duration;
 import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.RepeatedTest;
 
-/** A segment PUT takes effect long after its timeout. */
+/** A segment PUT takes effect long after it has failed. */
 class LatePutScenariosTest extends SimulatedScenarioFixture {
     private static final Duration PUT_DELAY = Duration.ofSeconds(45);
 
     @RepeatedTest(3)
     void deletesAPurgedSegmentThatALatePutHasRestored() {
+        String key = purgeAfterAFailedPut(StoreFault.APPLY_LATE);
+        simulation.runFor(Duration.ofMinutes(5));
+
+        assertDeleted(key);
+    }
+
+    @RepeatedTest(1)
+    @ExpectedFailure("A PUT that the store applies long after an error response puts a purged segment back")
+    void deletesAPurgedSegmentThatAFailedPutHasRestored() {
+        String key = purgeAfterAFailedPut(StoreFault.UNAVAILABLE);
+        store.getBucket().putObject(key, new byte[1]);
+        simulation.runFor(Duration.ofMinutes(5));
+
+        assertPromise(() -> assertDeleted(key));
+    }
+
+    /** Returns the key of the PUT with {@code fault}, once the bucket lacks it after a purge. */
+    private String purgeAfterAFailedPut(StoreFault fault) {
         startCluster();
         store.setLateApplyDelay(PUT_DELAY, PUT_DELAY);
         AtomicReference<String> lateKey = new AtomicReference<>();
@@ -23,7 +43,7 @@ class LatePutScenariosTest extends SimulatedScenarioFixture {
         store.setFaultInjector(call -> call.operation() == StoreCall.Operation.PUT
                         && call.key().endsWith(".segment")
                         && lateKey.compareAndSet(null, call.key())
-                ? StoreFault.APPLY_LATE
+                ? fault
                 : StoreFault.NONE);
         // A large batch makes a multipart upload instead.
         while (lateKey.get() == null) {
@@ -34,10 +54,12 @@ class LatePutScenariosTest extends SimulatedScenarioFixture {
         simulation.await(cluster.sendToController(new ControllerRequest.DeleteTopic(partitionId.topicId())));
         simulation.await(DeletionChanges.sendPurge(cluster, partitionId.topicId()));
         simulation.runUntil(() -> store.getBucket().findObject(lateKey.get()) == null);
-        simulation.runFor(Duration.ofMinutes(5));
+        return lateKey.get();
+    }
 
-        assertThat(store.getBucket().findObject(lateKey.get()) == null)
-                .as("key=%s is deleted", lateKey)
+    private void assertDeleted(String key) {
+        assertThat(store.getBucket().findObject(key) == null)
+                .as("key=%s is deleted", key)
                 .isTrue();
     }
 }

@@ -14,10 +14,13 @@ import java.util.Map;
 import java.util.Set;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.DeleteTopicsRequestData;
 import org.apache.kafka.common.message.IncrementalAlterConfigsRequestData;
+import org.apache.kafka.common.message.OffsetCommitRequestData;
 import org.apache.kafka.common.protocol.MessageUtil;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -105,6 +108,37 @@ class AbandonedChangeTest {
 
         Set<String> names = admin.listTopics().names().get();
         assertPromise(() -> assertThat(names).contains("recreated"));
+    }
+
+    @Test
+    @ExpectedFailure(
+            value = "A reset of a group's offsets takes effect after its client has closed the connection",
+            timingDependent = true)
+    void dropsResetOfGroupOffsets() throws Exception {
+        createTopic("consumed");
+        TopicPartition partition = new TopicPartition("consumed", 0);
+        admin.alterConsumerGroupOffsets("billing", Map.of(partition, new OffsetAndMetadata(100)))
+                .all()
+                .get();
+        var topic = new OffsetCommitRequestData.OffsetCommitRequestTopic()
+                .setName(partition.topic())
+                .setPartitions(
+                        List.of(new OffsetCommitRequestData.OffsetCommitRequestPartition().setCommittedOffset(0)));
+
+        sendAbandonedFrame(RawConnection.encodeRequest(
+                new OffsetCommitRequestData()
+                        .setGroupId("billing")
+                        .setGenerationIdOrMemberEpoch(-1)
+                        .setTopics(List.of(topic)),
+                9,
+                1));
+
+        long offset = admin.listConsumerGroupOffsets("billing")
+                .partitionsToOffsetAndMetadata()
+                .get()
+                .get(partition)
+                .offset();
+        assertPromise(() -> assertThat(offset).isEqualTo(100));
     }
 
     private static void sendAbandonedFrame(byte[] frame) throws Exception {
