@@ -14,6 +14,9 @@ in two consecutive samples, normally before it fences anybody. Later it does so 
 **Tests.** Both tests of `LeaderPlacementTest` failed without the check. The tester's script waits for the new member to stay the leader, which no longer
 happens. A copy that continues once the member has been active holds: it handed over after 0.4 s, and every partition accepted writes at the end.
 
+**A hanging predecessor.** A tester of this fix (a model) paused the former leader. The new one waited 1 s for it in each sample, and fenced the brokers
+before it handed over. It now asks all voters at once, and takes the first higher count. Only the tester's script checks that timing.
+
 **Cost.** Such a failover takes about a second longer. A leader without clients asks its followers three times a second.
 
 **Remaining.** An established leader that loses only some brokers keeps the leadership, and fences them.

@@ -11,10 +11,17 @@ All three controllers answered `/ready` with 200.
 whatever the cause. If its own sync or state machine is behind, it asks for no votes for ten more. Any member that stays behind its own log or behind
 the leader's commit index for 16 samples fails `/ready`, and `status` shows the indexes.
 
-**No false resignations.** Any applied entry resets the count, an idle leader has nothing to apply, and a pause of the process takes no samples.
+**A slow disk.** A tester of this fix (a model) let each sync take 3 s. Entries were applied often enough to reset the count, but every append timed
+out, so no controller became active. A leader now also steps down when one of its appends times out.
+`MemberRecoveryTest.leaderThatAdvancesButLetsAppendsTimeOutIsReplaced` failed before that.
+
+**No false resignations.** An entry that is applied within the append timeout causes none, an idle leader has nothing to apply, and a pause of the process takes no samples.
 The limit, 4.8 s, is about the append timeout, at which the active controller already ended its sessions.
 
 **Tests.** `MemberRecoveryTest.leaderThatAppliesNothingIsReplacedAndReportsItsStall` failed before the fix. `ProgressMonitorTest` covers an unsynced
 log, a lagging follower and a slow leader. The tester's script, which blocks real syncs, holds.
 
 **Cost.** A stall of all controllers' disks for over 5 s ends with an election.
+
+**Remaining.** A leader whose appends are slow but take under 5 s stays. With 1.5 s per sync the tester measured 11.5 s for a broker's failover. A bound
+near 1 s was not tried, because a busy shared disk could then cause resignations.

@@ -3,7 +3,12 @@ package io.tierlog.controller.raft;
 import io.tierlog.controller.consensus.ConsensusLog;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
 import java.util.function.IntSupplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -23,6 +28,8 @@ final class LeaderPlacement {
     /** Longer than the time for which a standby still counts a broker that has stopped. */
     private static final int ESTABLISHED_LEADER_DEFICIT_LIMIT = 24;
 
+    private record Successor(String peerId, int clientCount) {}
+
     private final PeerClient client;
     private final IntSupplier clientCounter;
     private long term;
@@ -34,7 +41,7 @@ final class LeaderPlacement {
         this.clientCounter = clientCounter;
     }
 
-    void checkLeadership(RatisMember member) throws IOException {
+    void checkLeadership(RatisMember member) throws InterruptedException {
         long leaderTerm = member.getLeaderTerm();
         if (leaderTerm != term) {
             term = leaderTerm;
@@ -46,31 +53,40 @@ final class LeaderPlacement {
             deficitCount = 0;
             return;
         }
-        MemberReport report = member.createReport();
-        String successorId = null;
-        int successorCount = 0;
-        for (QuorumMember voter : report.members()) {
-            int count = voter.peerId().equals(report.peerId()) ? 0 : fetchClientCount(voter);
-            if (count > successorCount) {
-                successorId = voter.peerId();
-                successorCount = count;
-            }
-        }
         int ownCount = clientCounter.getAsInt();
-        deficitCount = successorCount > ownCount ? deficitCount + 1 : 0;
-        if (deficitCount >= (isNewLeader ? NEW_LEADER_DEFICIT_LIMIT : ESTABLISHED_LEADER_DEFICIT_LIMIT)) {
+        Successor successor = findSuccessor(member.createReport(), ownCount);
+        deficitCount = successor == null ? 0 : deficitCount + 1;
+        if (successor != null
+                && deficitCount >= (isNewLeader ? NEW_LEADER_DEFICIT_LIMIT : ESTABLISHED_LEADER_DEFICIT_LIMIT)) {
             LOG.warn(
                     "This controller offers its leadership to peerId={}, because {} brokers and readers are connected there, and {} here. Check their controllers setting",
-                    successorId,
-                    successorCount,
+                    successor.peerId(),
+                    successor.clientCount(),
                     ownCount);
             deficitCount = 0;
             termSampleCount = 0;
-            member.transferLeadership(successorId);
+            member.transferLeadership(successor.peerId());
         }
     }
 
-    private int fetchClientCount(QuorumMember voter) throws IOException {
+    /** Returns the first voter that reports more than {@code ownCount} clients, without waiting for silent ones. */
+    private @Nullable Successor findSuccessor(MemberReport ownReport, int ownCount) throws InterruptedException {
+        List<QuorumMember> voters = ownReport.members().stream()
+                .filter(voter -> !voter.peerId().equals(ownReport.peerId()))
+                .toList();
+        BlockingQueue<Successor> replies = new LinkedBlockingQueue<>();
+        voters.forEach(voter ->
+                Thread.startVirtualThread(() -> replies.add(new Successor(voter.peerId(), fetchClientCount(voter)))));
+        for (int replyCount = 0; replyCount < voters.size(); replyCount++) {
+            Successor reply = replies.poll(CALL_TIMEOUT.toNanos(), TimeUnit.NANOSECONDS);
+            if (reply == null || reply.clientCount() > ownCount) {
+                return reply;
+            }
+        }
+        return null;
+    }
+
+    private int fetchClientCount(QuorumMember voter) {
         try {
             return client.callPeer(
                             voter.raftAddress(),
@@ -78,7 +94,7 @@ final class LeaderPlacement {
                             PeerMessage.ClientCount.class,
                             CALL_TIMEOUT)
                     .count();
-        } catch (PeerCallException e) {
+        } catch (IOException e) {
             return 0;
         }
     }

@@ -34,6 +34,12 @@ final class ProgressMonitor {
     private int lagCount;
 
     private int remainingAbstentionCount;
+    private boolean appendTimedOut;
+
+    /** A leader that advances too slowly for its appends cannot keep a session, so it resigns at the next sample. */
+    synchronized void recordAppendTimeout() {
+        appendTimedOut = true;
+    }
 
     /** Returns whether this member must give up its leadership. */
     synchronized boolean recordSample(Sample sample) {
@@ -44,7 +50,9 @@ final class ProgressMonitor {
         backlogCount = unchanged && sample.hasLocalBacklog() ? backlogCount + 1 : 0;
         lagCount = unchanged && sample.appliedIndex() < sample.leaderCommitIndex() ? lagCount + 1 : 0;
         remainingAbstentionCount = sample.hasLocalBacklog() ? Math.max(0, remainingAbstentionCount - 1) : 0;
-        if (leaderStallCount < STALL_SAMPLE_COUNT) {
+        boolean tooSlow = appendTimedOut && sample.leader();
+        appendTimedOut = false;
+        if (leaderStallCount < STALL_SAMPLE_COUNT && !tooSlow) {
             return false;
         }
         leaderStallCount = 0;

@@ -12,6 +12,7 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
@@ -289,6 +290,7 @@ final class RatisMember implements RatisTransport.Owner, AutoCloseable {
                 .setType(RaftClientRequest.writeRequestType())
                 .setMessage(Message.valueOf(UnsafeByteOperations.unsafeWrap(entry)))
                 .build();
+        long term = division.getInfo().getCurrentTerm();
         // Despite its name, Ratis's submission blocks for as long as the server's lock is held.
         return CompletableFuture.supplyAsync(() -> submitRequest(request), Thread::startVirtualThread)
                 .thenCompose(Function.identity())
@@ -298,7 +300,12 @@ final class RatisMember implements RatisTransport.Owner, AutoCloseable {
                     }
                     return reply.getMessage().getContent().equals(RatisStateMachine.ACCEPTED.getContent());
                 })
-                .orTimeout(APPEND_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
+                .orTimeout(APPEND_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
+                .whenComplete((_, error) -> {
+                    if (error instanceof TimeoutException && division.getInfo().getCurrentTerm() == term) {
+                        progress.recordAppendTimeout();
+                    }
+                });
     }
 
     /** Replaces the voters {@code expectedMembers} by {@code members} through joint consensus, and waits for the commit. */
@@ -394,7 +401,7 @@ final class RatisMember implements RatisTransport.Owner, AutoCloseable {
                         log.getLastCommittedIndex(),
                         division.getInfo().getLastAppliedIndex(),
                         transport.getLeaderCommitIndex()))) {
-                    stepDown("its entries are not committed and applied");
+                    stepDown("its entries are not committed and applied in time");
                 }
             }
         } catch (InterruptedException | IllegalStateException e) {

@@ -2,12 +2,14 @@ package io.tierlog.controller.raft;
 
 import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** Members that are interrupted while they join or catch up, or that have a damaged file. */
@@ -247,6 +249,28 @@ class MemberRecoveryTest extends QuorumFixture {
         stalledNode.applyPermission.complete(null);
         waitUntilAllNodesAgree();
         waitUntil(() -> stalledNode.getLog().findWaitReason() == null);
+    }
+
+    @Test
+    void leaderThatAdvancesButLetsAppendsTimeOutIsReplaced() throws Exception {
+        startQuorum();
+        appendEntries(1);
+        RaftTestNode slowNode = waitForLeader();
+        slowNode.applyDelay = Duration.ofMillis(500);
+
+        waitUntil(() -> {
+            byte[] entry = acknowledgedEntries.getFirst().getBytes(StandardCharsets.UTF_8);
+            CompletableFuture.allOf(Stream.generate(() -> slowNode.getLog().appendEntry(entry))
+                            .limit(14)
+                            .toArray(CompletableFuture<?>[]::new))
+                    .exceptionally(_ -> null)
+                    .join();
+            return nodes.stream().anyMatch(node -> !node.equals(slowNode) && node.isLeader());
+        });
+
+        slowNode.applyDelay = Duration.ZERO;
+        appendEntries(1);
+        waitUntilAllNodesAgree();
     }
 
     /** A report reads the lineage too, so a hold condition needs a thread without a transport call on its stack. */

@@ -60,6 +60,7 @@ abstract class QuorumFixture {
     @AfterEach
     void stopNodes() throws IOException {
         nodes.forEach(RaftTestNode::releaseCalls);
+        nodes.forEach(node -> node.applyDelay = Duration.ZERO);
         nodes.forEach(node -> node.applyPermission.complete(null));
         for (RaftTestNode node : nodes) {
             node.stop();

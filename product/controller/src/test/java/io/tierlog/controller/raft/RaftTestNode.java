@@ -43,6 +43,7 @@ final class RaftTestNode implements ConsensusLog.StateMachine {
 
     volatile boolean hasHeldCall;
     volatile int clientCount;
+    volatile Duration applyDelay = Duration.ZERO;
     final AtomicInteger capturedSnapshotCount = new AtomicInteger();
 
     /** The encoding of a snapshot waits for this. */
@@ -155,6 +156,7 @@ final class RaftTestNode implements ConsensusLog.StateMachine {
     @Override
     public boolean applyEntry(MetadataPosition position, byte[] entry) {
         applyPermission.join();
+        LockSupport.parkNanos(applyDelay.toNanos());
         return entries.add(new String(entry, StandardCharsets.UTF_8));
     }
 
