@@ -19,4 +19,5 @@ before it handed over. It now asks all voters at once, and takes the first highe
 
 **Cost.** Such a failover takes about a second longer. A leader without clients asks its followers three times a second.
 
-**Remaining.** An established leader that loses only some brokers keeps the leadership, and fences them.
+**Remaining.** An established leader that loses only some brokers keeps the leadership, and fences them. Readers count like brokers, so one
+connected reader keeps a leader that no broker reaches.

@@ -1,0 +1,57 @@
+package io.tierlog.controller.raft;
+
+import static io.tierlog.simulatedio.ExpectedFailures.assertPromise;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
+
+import io.tierlog.simulatedio.ExpectedFailure;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+
+/** Open bugs of the two files of Ratis that have no checksum. */
+class RaftFileIssuesTest extends QuorumFixture {
+    /** An election after the snapshot puts the voters into the log again, which hides the damage. */
+    @Test
+    @ExpectedFailure(value = "A damaged list of voters is used as it is", timingDependent = true)
+    void detectsADamagedListOfVoters() throws Exception {
+        startQuorum();
+        appendEntries(100);
+        waitUntilAllNodesAgree();
+        RaftTestNode node = findFollower();
+        node.stop();
+        int otherNodeId = node.config.nodeId() % 3 + 1;
+        replaceText(node, "raft-meta.conf", otherNodeId + "-initial", otherNodeId + "-hnitial");
+
+        node.start();
+        MemberReport report = node.getLog().createReport();
+        node.stop();
+
+        assertPromise(
+                () -> assertThat(report.hasVoter(otherNodeId + "-hnitial")).isFalse());
+    }
+
+    @Test
+    @ExpectedFailure("A damaged term file stops the controller instead of making it rejoin")
+    void startsWithADamagedTermFile() throws Exception {
+        startQuorum();
+        RaftTestNode node = findFollower();
+        node.stop();
+        replaceText(node, "raft-meta", "term=", "uerm=");
+
+        assertPromise(() -> assertThatCode(node::start).doesNotThrowAnyException());
+    }
+
+    private static void replaceText(RaftTestNode node, String fileName, String text, String replacement)
+            throws IOException {
+        Path file = listFiles(node, fileName).stream()
+                .filter(path -> path.endsWith(fileName))
+                .findFirst()
+                .orElseThrow();
+        String content = Files.readString(file, StandardCharsets.ISO_8859_1);
+        assertThat(content).contains(text);
+        Files.writeString(file, content.replace(text, replacement), StandardCharsets.ISO_8859_1);
+    }
+}
