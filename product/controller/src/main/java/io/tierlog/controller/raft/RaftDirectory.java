@@ -5,6 +5,7 @@ import io.tierlog.common.format.BlobFormat;
 import io.tierlog.common.format.CorruptDataException;
 import io.tierlog.common.io.Disk;
 import io.tierlog.metadata.codec.MetadataCodec;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.file.FileVisitResult;
 import java.nio.file.Files;
@@ -12,6 +13,7 @@ import java.nio.file.Path;
 import java.nio.file.SimpleFileVisitor;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.util.List;
+import java.util.Properties;
 import java.util.SortedMap;
 import org.apache.ratis.util.FileUtils;
 import org.jspecify.annotations.Nullable;
@@ -91,17 +93,28 @@ final class RaftDirectory {
         });
     }
 
-    /** Throws if Ratis's file of the term and the vote is missing or empty, although the log is in use. */
+    /** Throws if Ratis's file of the term and the vote is missing or malformed, although the log is in use. */
     void checkTermFile(String groupDirectoryName) throws IOException {
         Path currentDirectory = getLogDirectory().resolve(groupDirectoryName).resolve("current");
         Path termFile = currentDirectory.resolve("raft-meta");
         boolean damaged = disk.exists(termFile)
-                ? disk.getFileSize(termFile) == 0
+                ? !isValidTermFile(disk.readFile(termFile))
                 : disk.exists(currentDirectory)
                         && disk.listDirectory(currentDirectory).stream().anyMatch(name -> !name.endsWith(".tmp"));
         if (damaged) {
-            throw new CorruptDataException(termFile + " is missing or empty");
+            throw new CorruptDataException(termFile + " is missing or malformed");
         }
+    }
+
+    private static boolean isValidTermFile(byte[] content) throws IOException {
+        Properties properties = new Properties();
+        try {
+            properties.load(new ByteArrayInputStream(content));
+            Long.parseLong(properties.getProperty("term", ""));
+        } catch (IllegalArgumentException e) {
+            return false;
+        }
+        return properties.containsKey("votedFor");
     }
 
     /** Returns whether no member has run on this directory since a restore. */

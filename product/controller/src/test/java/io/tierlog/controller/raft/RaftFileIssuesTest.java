@@ -2,7 +2,6 @@ package io.tierlog.controller.raft;
 
 import static io.tierlog.simulatedio.ExpectedFailures.assertPromise;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 
 import io.tierlog.simulatedio.ExpectedFailure;
 import java.io.IOException;
@@ -11,7 +10,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 
-/** Open bugs of the two files of Ratis that have no checksum. */
+/** Damage to the two files of Ratis that have no checksum. */
 class RaftFileIssuesTest extends QuorumFixture {
     /** An election after the snapshot puts the voters into the log again, which hides the damage. */
     @Test
@@ -34,14 +33,15 @@ class RaftFileIssuesTest extends QuorumFixture {
     }
 
     @Test
-    @ExpectedFailure("A damaged term file stops the controller instead of making it rejoin")
-    void startsWithADamagedTermFile() throws Exception {
+    void rejoinsWithADamagedTermFile() throws Exception {
         startQuorum();
         RaftTestNode node = findFollower();
         node.stop();
         replaceText(node, "raft-meta", "term=", "uerm=");
 
-        assertPromise(() -> assertThatCode(node::start).doesNotThrowAnyException());
+        node.start();
+
+        waitUntilAllNodesVote();
     }
 
     private static void replaceText(RaftTestNode node, String fileName, String text, String replacement)
