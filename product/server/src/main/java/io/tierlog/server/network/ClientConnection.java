@@ -208,9 +208,12 @@ public final class ClientConnection {
 
     /**
      * Returns a task, for any thread, which reports that the running request has taken effect and that only its response is delayed.
-     * The following commits and heartbeats can then start.
+     * The following commits and heartbeats can then start. For a large request, whose handler runs on another thread, it does nothing.
      */
     public Runnable createAppliedListener() {
+        if (!channel.eventLoop().inEventLoop()) {
+            return () -> {};
+        }
         Exchange exchange = exchanges.getLast();
         EventLoop loop = shard.getEventLoop();
         return () -> loop.execute(() -> {
