@@ -16,7 +16,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 import javax.net.ssl.SSLHandshakeException;
 import org.jspecify.annotations.Nullable;
@@ -42,7 +41,7 @@ final class S3CallExecutor implements AutoCloseable {
     }
 
     private static final String ABSENT_UPLOAD_ID = "probe";
-    private static final int PROBE_WAIT_DIVISOR = 5;
+    private static final int READ_PROBE_TIMEOUT_DIVISOR = 5;
 
     private final S3Config config;
     private final @Nullable TlsTrustManagersProvider trustManagers;
@@ -100,13 +99,7 @@ final class S3CallExecutor implements AutoCloseable {
                 return result;
             } catch (IOException | SdkException failure) {
                 if (classifyFailure(failure) == Reason.TIMED_OUT) {
-                    // A congested link delays the probe too. A late result applies to the attempt after the next.
-                    submitTask(executor, "UploadPart", key, () -> isStoreAnswering(key))
-                            .thenAccept(isAnswering -> uploadTimeouts.recordTimeout(bodyBytes, timeout, isAnswering))
-                            .copy()
-                            .orTimeout(config.baseTimeout().toMillis() / PROBE_WAIT_DIVISOR, TimeUnit.MILLISECONDS)
-                            .exceptionally(_ -> null)
-                            .join();
+                    uploadTimeouts.recordTimeout(bodyBytes, timeout, isStoreAnswering(key));
                 }
                 throw failure;
             }
@@ -115,17 +108,27 @@ final class S3CallExecutor implements AutoCloseable {
 
     /** Distinguishes a slow store from an unreachable one, after whose return a long timeout would delay the next attempt. */
     private boolean isStoreAnswering(String key) throws IOException {
+        String bucket = config.store().bucket();
+        // The read ends an outage's probe early. The write has no body or effect, but queues behind the other uploads.
+        return isAnswered(
+                        config.baseTimeout().dividedBy(READ_PROBE_TIMEOUT_DIVISOR),
+                        (client, timeout) -> client.headObject(
+                                request -> request.bucket(bucket).key(key).overrideConfiguration(timeout)))
+                && isAnswered(
+                        config.baseTimeout(),
+                        (client, timeout) -> client.uploadPart(
+                                request -> request.bucket(bucket)
+                                        .key(key)
+                                        .uploadId(ABSENT_UPLOAD_ID)
+                                        .partNumber(1)
+                                        .overrideConfiguration(timeout),
+                                RequestBody.empty()));
+    }
+
+    private boolean isAnswered(Duration timeout, Call<?> probe) throws IOException {
+        requestCount.increment();
         try {
-            executeCall(
-                    config.baseTimeout(),
-                    // A write without a body or an effect, since a store may answer reads while its writes hang.
-                    (client, timeout) -> client.uploadPart(
-                            request -> request.bucket(config.store().bucket())
-                                    .key(key)
-                                    .uploadId(ABSENT_UPLOAD_ID)
-                                    .partNumber(1)
-                                    .overrideConfiguration(timeout),
-                            RequestBody.empty()));
+            executeCall(timeout, probe);
             return true;
         } catch (SdkException failure) {
             return failure instanceof S3Exception response && response.statusCode() < 500;
