@@ -86,8 +86,10 @@ final class FinalScenarios {
     private void eraseDisksAfterFullStop() {
         LOG.info("Stopping the cluster and erasing every broker");
         partitions.forEach(partitionId -> cluster.flushPartition(partitionId, true));
+        cluster.getBrokers().forEach(broker -> broker.setStartBlocked(true));
         cluster.getBrokers().forEach(SimulatedBroker::stopGracefully);
         simulation.runFor(Duration.ofSeconds(1));
+        cluster.getBrokers().forEach(broker -> broker.setStartBlocked(false));
         List<Long> endOffsets = partitions.stream()
                 .map(partitionId -> checker.getHistory(partitionId).getReportedLatestOffset())
                 .toList();

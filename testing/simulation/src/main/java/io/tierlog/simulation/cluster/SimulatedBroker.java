@@ -37,6 +37,7 @@ public final class SimulatedBroker {
     private int shardCount;
     private boolean hasInaccessiblePaths;
     private boolean mayBeUnregistered;
+    private boolean isStartBlocked;
 
     SimulatedBroker(Simulation simulation, int brokerId, List<Endpoint> controllers) {
         this(simulation, "broker-" + brokerId, brokerId, controllers);
@@ -124,9 +125,14 @@ public final class SimulatedBroker {
         return unregistered;
     }
 
+    /** Makes {@link #startBroker} do nothing, since a fault that has ended may still have scheduled calls of it. */
+    public void setStartBlocked(boolean isBlocked) {
+        isStartBlocked = isBlocked;
+    }
+
     /** Starts the broker unless it runs. The shard count varies from start to start. */
     public void startBroker() {
-        if (node.isRunning()) {
+        if (node.isRunning() || isStartBlocked) {
             return;
         }
         node.getDisk().cancelScheduledCrash();
