@@ -50,6 +50,9 @@ class RestoredControllerTest {
         // A correct controller shows no change while it waits for the others.
         Thread.sleep(Duration.ofSeconds(8));
         cluster.startNodes();
+        Conditions.waitUntil(
+                "every controller has caught up",
+                () -> cluster.getClients().fetchStatus().healthy());
 
         assertThat(cluster.getClients().getAdmin().listTopics().names().get()).contains("events", "later");
         for (int nodeId = 2; nodeId <= 3; nodeId++) {
