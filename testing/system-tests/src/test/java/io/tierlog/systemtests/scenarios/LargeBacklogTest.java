@@ -41,8 +41,9 @@ class LargeBacklogTest extends ScenarioFixture {
             }
             BackgroundTask producer = traffic.startProducer(partitions, 1);
             NodeName leader = view.findLeader(round % 2 == 0 ? largePartition : PARTITION);
-            waitForMultipartUpload(largePartition);
+            // While every upload is blocked, small segments can hold all upload slots of a new leader.
             startStallingUploads();
+            waitForMultipartUpload(largePartition);
             assertThat(countPendingSegments(partitions)).isGreaterThanOrEqualTo(MIN_BACKLOG_SEGMENT_COUNT);
             if (round < 2) {
                 view.killNodes(leader);
