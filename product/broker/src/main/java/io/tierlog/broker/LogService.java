@@ -95,6 +95,9 @@ public interface LogService extends ReadService {
      */
     CompletableFuture<Void> flushPartition(PartitionId partitionId, boolean stopWrites, int timeoutMs);
 
+    /** Starts or schedules the upload of the committed records, if this broker is the writable leader. */
+    void requestUpload(PartitionId partitionId);
+
     /** Completes when every record that was committed before the call is in the bucket, in a tail object or a segment. */
     CompletableFuture<Long> awaitBucket(PartitionId partitionId, int leaderEpoch, int timeoutMs);
 

@@ -225,6 +225,16 @@ final class RoutingLogService implements LogService {
     }
 
     @Override
+    public void requestUpload(PartitionId partitionId) {
+        Shard owner = getOwner(partitionId);
+        // A refusal needs no handling, because the end of a leader epoch closes the segment too.
+        CompletableFuture<?> _ = owner.callOnShard(() -> {
+            owner.getReplica(partitionId).requireWriter(-1).requestUpload();
+            return CompletableFuture.allOf();
+        });
+    }
+
+    @Override
     public CompletableFuture<Long> awaitBucket(PartitionId partitionId, int leaderEpoch, int timeoutMs) {
         return runLeaderRequest(
                 partitionId,

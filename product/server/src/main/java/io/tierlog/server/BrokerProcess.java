@@ -122,7 +122,7 @@ public final class BrokerProcess implements AutoCloseable {
             // The broker is registered, so it hands over even if it cannot listen.
             resources.addResource(() -> handOverLeadership(broker));
         }
-        forwardedRequests.setHandlers(server::createBackgroundTable, broker::getImage);
+        forwardedRequests.setHandlers(server::createForwardedTable, broker::getImage);
         LogService firstShard = broker.getLogServices().getFirst();
         HeapPages.prefaultUnderLoad(firstShard.getEventLoop(), broker::isBusy);
         BrokerMonitor monitor =

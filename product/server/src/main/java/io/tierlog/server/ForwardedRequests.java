@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Answers the group requests that readers forward, with the permissions of their clients. Owned by its own event loop. */
+/** Answers the group and ListOffsets requests that readers forward, with the permissions of their clients. Owned by its own event loop. */
 final class ForwardedRequests {
     private static final Logger LOG = LoggerFactory.getLogger(ForwardedRequests.class);
 
@@ -85,8 +85,8 @@ final class ForwardedRequests {
             return CompletableFuture.failedFuture(new IOException("The broker is starting"));
         }
         ApiKeys apiKey = ApiKeys.forId(forwarded.request().getShort(0));
-        if (!ForwardedRequest.API_KEYS.contains(apiKey)) {
-            throw new IOException(apiKey.name + " is not a group request");
+        if (!ForwardedRequest.API_KEYS.contains(apiKey) && apiKey != ApiKeys.LIST_OFFSETS) {
+            throw new IOException(apiKey.name + " is not forwarded by readers");
         }
         RequestReader reader = new RequestReader(forwarded.request(), RequestCosts.getMaxEntryCount(apiKey));
         RequestHeader header = reader.readHeader();

@@ -21,6 +21,7 @@ import io.tierlog.server.admin.ListPartitionReassignmentsHandler;
 import io.tierlog.server.api.DiskUsage;
 import io.tierlog.server.api.ShardMetadata;
 import io.tierlog.server.cluster.FindCoordinatorHandler;
+import io.tierlog.server.fetch.ForwardedOffsetsHandler;
 import io.tierlog.server.group.CoordinatorLocator;
 import io.tierlog.server.group.GroupAccess;
 import io.tierlog.server.group.GroupAdminHandlers;
@@ -87,12 +88,24 @@ final class KafkaServer {
                 broker.getConnectionLoopServices().stream().map(createShard).toList());
     }
 
+    /** Returns the handlers of the requests that readers forward. */
+    ApiTable createForwardedTable(EventLoop loop) {
+        ShardMetadata metadata = createBackgroundMetadata(loop);
+        LogService logService = broker.getLogServices().getFirst();
+        ApiTable table = createApiTable(metadata, logService);
+        table.registerHandler(ApiKeys.LIST_OFFSETS, new ForwardedOffsetsHandler(metadata, logService));
+        return table;
+    }
+
     /** Returns the handlers of an event loop that is not a shard's. */
-    ApiTable createBackgroundTable(EventLoop loop) {
+    private ApiTable createBackgroundTable(EventLoop loop) {
         return createApiTable(
-                new ShardMetadata(
-                        config.nodeId(), loop, broker::getImage, broker.getControllerClient(), environment.clock()),
-                broker.getLogServices().getFirst());
+                createBackgroundMetadata(loop), broker.getLogServices().getFirst());
+    }
+
+    private ShardMetadata createBackgroundMetadata(EventLoop loop) {
+        return new ShardMetadata(
+                config.nodeId(), loop, broker::getImage, broker.getControllerClient(), environment.clock());
     }
 
     ShardMetadata createMetadata(LogService logService) {

@@ -12,6 +12,7 @@ import io.tierlog.metadata.MetadataImage;
 import io.tierlog.server.admin.DescribeConfigsHandler;
 import io.tierlog.server.api.ShardMetadata;
 import io.tierlog.server.cluster.FindCoordinatorHandler;
+import io.tierlog.server.fetch.ListOffsetsHandler;
 import io.tierlog.server.group.CoordinatorLocator;
 import io.tierlog.server.group.ForwardedRequest;
 import io.tierlog.server.group.GroupForwarder;
@@ -23,8 +24,11 @@ import io.tierlog.server.operator.OperatorRequest;
 import io.tierlog.server.produce.BatchAppender;
 import io.tierlog.server.produce.InitProducerIdHandler;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
@@ -40,10 +44,13 @@ final class ReaderServer {
             ApiKeys.INCREMENTAL_ALTER_CONFIGS,
             ApiKeys.DELETE_RECORDS);
 
+    private static final Duration PRUNE_INTERVAL = Duration.ofMinutes(10);
+
     private final NodeEnvironment environment;
     private final NodeConfig config;
     private final ReaderNode reader;
     private final ClientFrontend frontend;
+    private final Map<ReaderOffsetsHandler.OffsetKey, Long> reportedOffsets = new ConcurrentHashMap<>();
 
     ReaderServer(
             NodeEnvironment environment,
@@ -61,6 +68,7 @@ final class ReaderServer {
     KafkaListener startListener() throws IOException {
         ReaderShard firstShard = reader.getShards().getFirst();
         frontend.recordDenials(firstShard.getEventLoop(), reader.getControllerClient());
+        firstShard.getEventLoop().execute(this::pruneReportedOffsets);
         ClientFrontend.RequestQueues queues = frontend.createQueues(loop ->
                 createApiTable(createMetadata(loop, () -> reader.getView().clientImage()), firstShard));
         return frontend.startListener(
@@ -68,6 +76,12 @@ final class ReaderServer {
                         .map(shard -> createShard(shard, queues))
                         .toList(),
                 List.of());
+    }
+
+    private void pruneReportedOffsets() {
+        MetadataImage image = reader.getView().clusterImage();
+        reportedOffsets.keySet().removeIf(key -> image.getPartition(key.partitionId()) == null);
+        reader.getShards().getFirst().getEventLoop().schedule(PRUNE_INTERVAL, this::pruneReportedOffsets);
     }
 
     private KafkaListener.Shard createShard(ReaderShard shard, ClientFrontend.RequestQueues queues) {
@@ -105,6 +119,10 @@ final class ReaderServer {
                 apiKey -> table.registerHandler(apiKey, (_, _) -> CompletableFuture.failedFuture(createRefusal())));
         GroupForwarder forwarder = new GroupForwarder(clusterMetadata, environment.network(), environment.clock());
         ForwardedRequest.API_KEYS.forEach(apiKey -> table.registerHandler(apiKey, forwarder));
+        table.registerHandler(
+                ApiKeys.LIST_OFFSETS,
+                new ReaderOffsetsHandler(
+                        new ListOffsetsHandler(metadata, shard), clusterMetadata, forwarder, reportedOffsets));
         return table;
     }
 

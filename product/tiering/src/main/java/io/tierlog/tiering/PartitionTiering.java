@@ -38,6 +38,9 @@ public interface PartitionTiering {
     /** Closes the leader's segment that holds the record before {@code endOffset}, if it is open. */
     void closeSegmentBelow(long endOffset);
 
+    /** Like {@link #closeSegmentBelow}, but the close is delayed if the previous such call has caused one recently. */
+    void requestCloseBelow(long endOffset);
+
     /** Reports a higher high watermark, or a newly closed or damaged segment. It is on the hot path and must be cheap. */
     void onLogChanged();
 

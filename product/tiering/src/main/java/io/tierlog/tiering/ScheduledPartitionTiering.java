@@ -147,6 +147,11 @@ final class ScheduledPartitionTiering implements PartitionTiering, ScrubbedRepli
     }
 
     @Override
+    public void requestCloseBelow(long endOffset) {
+        closer.requestCloseBelow(endOffset);
+    }
+
+    @Override
     public void onLogChanged() {
         if (!logChanged && !closed) {
             logChanged = true;

@@ -240,6 +240,11 @@ public final class PartitionWriter implements PartitionTransactions.Writer {
         tiering.closeSegmentBelow(endOffset);
     }
 
+    /** Makes the committed records uploadable soon, for the clients of readers. */
+    public void requestUpload() {
+        tiering.requestCloseBelow(log.getHighWatermark());
+    }
+
     /** Proposes to record that every committed record is uploaded, unless another record is appended first. */
     public void recordFullyUploaded() {
         leader.recordFullyUploaded();

@@ -111,8 +111,7 @@ public final class ConsumeCommand extends ClientCommand {
             OffsetLookup lookup = new OffsetLookup(admin, createOperatorClient());
             Map<TopicPartition, Long> endOffsets = lookup.listReadableEnds(partitions, this::printMessage);
             if (!follow && lookup.isReader()) {
-                // A reader passes a transaction only after the upload of its marker, which may take until the next
-                // segment.
+                // On a reader, an open transaction would delay the end until the upload of its marker.
                 endOffsets.putAll(consumer.endOffsets(partitions));
             }
             Map<TopicPartition, Long> startOffsets = position.resolveOffsets(lookup, endOffsets);

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The origin of one request. The handler runs on {@code loop}.
  *
- * @param clientConnection used only on its shard; null for a group request that a reader has forwarded
+ * @param clientConnection used only on its shard; null for a request that a reader has forwarded
  * @param connectionNanos when the client's connection was accepted, here or by a reader, on this node's monotonic clock
  */
 public record RequestContext(

@@ -103,8 +103,15 @@ public final class ListOffsetsHandler implements ApiHandler<ListOffsetsRequest> 
                 ImageQueries.requirePartition(image, topicName, partition.partitionIndex()),
                 partition.currentLeaderEpoch(),
                 timestamp,
-                request.data().isolationLevel() == IsolationLevel.READ_COMMITTED.id(),
+                getIsolationLevel(request) == IsolationLevel.READ_COMMITTED,
                 request.timeoutMs() > 0 ? request.timeoutMs() : DEFAULT_TIMEOUT_MS);
+    }
+
+    /** Unlike {@link ListOffsetsRequest#isolationLevel}, it accepts an unknown value. */
+    public static IsolationLevel getIsolationLevel(ListOffsetsRequest request) {
+        return request.data().isolationLevel() == IsolationLevel.READ_COMMITTED.id()
+                ? IsolationLevel.READ_COMMITTED
+                : IsolationLevel.READ_UNCOMMITTED;
     }
 
     /** {@link ListOffsetsRequest#duplicatePartitions} is empty for a large request. */

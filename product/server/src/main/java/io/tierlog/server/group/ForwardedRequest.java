@@ -22,7 +22,7 @@ import org.apache.kafka.common.protocol.ApiKeys;
  * @param request the Kafka request with its header
  */
 public record ForwardedRequest(long requestId, long connectionOffsetNanos, Requester requester, ByteBuffer request) {
-    /** The request types that readers forward. */
+    /** The group request types that readers forward. They also send ListOffsets to leaders. */
     public static final Set<ApiKeys> API_KEYS = Collections.unmodifiableSet(EnumSet.of(
             ApiKeys.JOIN_GROUP,
             ApiKeys.SYNC_GROUP,

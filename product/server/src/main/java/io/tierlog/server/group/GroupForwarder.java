@@ -53,8 +53,7 @@ public final class GroupForwarder implements ApiHandler<AbstractRequest> {
     /** The heap of a pending request, which also bounds their number. */
     private static final int REQUEST_OVERHEAD_BYTES = 1024;
 
-    private record PendingRequest(
-            ApiKeys apiKey, long sentNanos, int sizeBytes, CompletableFuture<ApiMessage> response) {}
+    private record PendingRequest(ApiKeys apiKey, long sentNanos, int sizeBytes, CompletableFuture<byte[]> response) {}
 
     private final ShardMetadata metadata;
     private final Network network;
@@ -73,7 +72,24 @@ public final class GroupForwarder implements ApiHandler<AbstractRequest> {
     @Override
     public CompletableFuture<ApiMessage> handleRequest(RequestContext context, AbstractRequest request) {
         BrokerRegistration coordinator = OffsetsTopic.findCoordinator(metadata.getImage(), getFirstGroupId(request));
-        BrokerLink link = links.computeIfAbsent(coordinator.brokerId(), _ -> new BrokerLink(coordinator));
+        return forwardRequest(coordinator, context, request)
+                .<ApiMessage>thenApply(body -> new EncodedResponse(request.apiKey(), body))
+                .whenComplete((_, failure) -> {
+                    if (failure != null
+                            && (request.apiKey() == ApiKeys.OFFSET_COMMIT
+                                    || request.apiKey() == ApiKeys.CONSUMER_GROUP_HEARTBEAT)) {
+                        // The request may still arrive. The coordinator orders it before the next one only if that has
+                        // a newer
+                        // connection.
+                        context.connection().closeChannel();
+                    }
+                });
+    }
+
+    /** Returns the body of {@code broker}'s response to {@code request}, which has the type and version of {@code context}. */
+    public CompletableFuture<byte[]> forwardRequest(
+            BrokerRegistration broker, RequestContext context, AbstractRequest request) {
+        BrokerLink link = links.computeIfAbsent(broker.brokerId(), _ -> new BrokerLink(broker));
         long requestId = nextRequestId++;
         ByteBuf frame;
         try {
@@ -99,15 +115,7 @@ public final class GroupForwarder implements ApiHandler<AbstractRequest> {
         pendingBytes += pending.sizeBytes();
         link.pendingRequests.put(requestId, pending);
         link.connection.send(frame);
-        return pending.response().whenComplete((_, failure) -> {
-            if (failure != null
-                    && (pending.apiKey() == ApiKeys.OFFSET_COMMIT
-                            || pending.apiKey() == ApiKeys.CONSUMER_GROUP_HEARTBEAT)) {
-                // The request may still arrive. The coordinator orders it before the next one only if that has a newer
-                // connection.
-                context.connection().closeChannel();
-            }
-        });
+        return pending.response();
     }
 
     /** The groups of another coordinator get NOT_COORDINATOR, and the client requests them again. */
@@ -155,7 +163,7 @@ public final class GroupForwarder implements ApiHandler<AbstractRequest> {
                 onClosed();
             } else if (frame.isReadable()) {
                 pendingBytes -= pending.sizeBytes();
-                pending.response().complete(new EncodedResponse(pending.apiKey(), ByteBufUtil.getBytes(frame)));
+                pending.response().complete(ByteBufUtil.getBytes(frame));
             } else {
                 failRequest(pending);
                 if (clock.getMonotonicNanos() - startNanos > CLOCK_ALIGNMENT_NANOS) {

@@ -40,6 +40,10 @@ public final class SegmentCloser {
     /** An open segment keeps the tail objects of all partitions of its leader in the bucket. */
     private static final long MAX_LIFETIME_MS = Duration.ofMinutes(30).toMillis();
 
+    /** Bounds the rate of objects while the clients of readers poll the latest offset. Spark waits 2 minutes for a record. */
+    private static final long REQUESTED_CLOSE_INTERVAL_NANOS =
+            Duration.ofSeconds(30).toNanos();
+
     private final Clock clock;
     private final RandomGenerator random;
     private final EarlyCloseBudget earlyCloseBudget;
@@ -47,6 +51,8 @@ public final class SegmentCloser {
     private final LocalLog log;
     private final Runnable closeListener;
     private @Nullable Timer ageTimer;
+    private @Nullable Timer requestedCloseTimer;
+    private long nextRequestedCloseNanos;
     private long segmentStartNanos;
     private long lifetimeMs;
     private double jitterFraction;
@@ -72,6 +78,7 @@ public final class SegmentCloser {
         this.log = replica.getLog();
         this.closeListener = closeListener;
         this.lastEarlyCloseNanos = clock.getMonotonicNanos();
+        this.nextRequestedCloseNanos = lastEarlyCloseNanos;
     }
 
     public @Nullable LocalSegment findOpenSegment() {
@@ -102,6 +109,19 @@ public final class SegmentCloser {
         }
     }
 
+    /** Like {@link #closeSegmentBelow}, but delayed until an interval has passed since the previous such close. */
+    public void requestCloseBelow(long endOffset) {
+        LocalSegment segment = findOpenSegment();
+        if (requestedCloseTimer == null && segment != null && segment.getStartOffset() < endOffset) {
+            long delayNanos = Math.max(0, nextRequestedCloseNanos - clock.getMonotonicNanos());
+            requestedCloseTimer = replica.getEventLoop().schedule(delayNanos, () -> {
+                requestedCloseTimer = null;
+                nextRequestedCloseNanos = clock.getMonotonicNanos() + REQUESTED_CLOSE_INTERVAL_NANOS;
+                closeSegmentBelow(endOffset);
+            });
+        }
+    }
+
     /** Applies the replica's current settings and remote end offset. */
     public void onMetadataChanged() {
         if (ageTimer != null && lifetimeMs != computeLifetimeMs()) {
@@ -115,6 +135,7 @@ public final class SegmentCloser {
     public void stopLeading() {
         hasClosedSegment = false;
         cancelAgeTimer();
+        cancelRequestedClose();
         releaseReservation();
     }
 
@@ -145,6 +166,7 @@ public final class SegmentCloser {
 
     private void closeSegment() {
         cancelAgeTimer();
+        cancelRequestedClose();
         hasClosedSegment = true;
         log.closeSegment();
         closeListener.run();
@@ -205,6 +227,13 @@ public final class SegmentCloser {
         lifetimeMs = computeLifetimeMs();
         long delayNanos = TimeUnit.MILLISECONDS.toNanos(lifetimeMs) - (clock.getMonotonicNanos() - segmentStartNanos);
         ageTimer = replica.getEventLoop().schedule(Math.max(delayNanos, 0), this::closeSegment);
+    }
+
+    private void cancelRequestedClose() {
+        if (requestedCloseTimer != null) {
+            requestedCloseTimer.cancel();
+            requestedCloseTimer = null;
+        }
     }
 
     private void cancelAgeTimer() {

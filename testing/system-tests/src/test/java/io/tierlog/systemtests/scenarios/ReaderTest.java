@@ -5,8 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tierlog.cli.cluster.NodeName;
 import io.tierlog.server.status.ClusterStatus;
-import io.tierlog.simulatedio.ExpectedFailure;
-import io.tierlog.simulatedio.ExpectedFailures;
 import io.tierlog.systemtests.harness.CommittedReader;
 import io.tierlog.systemtests.harness.Conditions;
 import io.tierlog.systemtests.harness.Programs;
@@ -57,11 +55,11 @@ class ReaderTest {
     void servesOnlyUploadedRecordsAndLetsLaterPositionsWait() throws Exception {
         TopicPartition partition = createTopic("lagging", "first", "second");
         clients.produceValues(partition, List.of("third", "fourth"));
-        assertThat(readers.readValues(partition)).containsExactly("first", "second");
-        assertThat(readers.getOffset(partition, OffsetSpec.latest())).isEqualTo(2);
 
         try (var consumer = readers.createConsumer(Map.of("fetch.max.wait.ms", 100))) {
             consumer.assign(List.of(partition));
+            consumer.seek(partition, 0);
+            assertThat(pollValues(consumer, 2)).containsExactly("first", "second");
             // A group brings such a position from the brokers, with an epoch that no segment has.
             consumer.seek(partition, new OffsetAndMetadata(3, Optional.of(7), ""));
             assertThat(consumer.poll(Duration.ofSeconds(1))).isEmpty();
@@ -71,7 +69,7 @@ class ReaderTest {
     }
 
     @Test
-    void consumeEndsBeforeATransactionWhoseMarkerIsNotUploaded() throws Exception {
+    void consumePrintsATransactionWhoseMarkerIsNotUploaded() throws Exception {
         TopicPartition partition = createTopic("split", "first");
         try (var producer = clients.createProducer(Map.of("transactional.id", "split"))) {
             producer.initTransactions();
@@ -80,6 +78,7 @@ class ReaderTest {
             clients.flushTopic(partition.topic());
             producer.commitTransaction();
         }
+        Conditions.waitUntil("the marker is committed", () -> clients.getOffset(partition, OffsetSpec.latest()) == 3);
         String reader = CLUSTER.getLayout().getReaderServers();
 
         assertThat(Programs.runTierlog(
@@ -87,19 +86,52 @@ class ReaderTest {
                         .requireSuccess()
                         .stdout()
                         .lines())
-                .containsExactly("first");
+                .containsExactly("first", "second");
     }
 
     @Test
-    @ExpectedFailure("A reader's latest offset is the uploaded end, so Spark and Sarama rewind a position above it")
     void reportsNoLatestOffsetBelowAnEarlierOneOfTheBrokers() throws Exception {
         TopicPartition partition = createTopic("rewound", "first");
         clients.produceValues(partition, List.of("second"));
         assertThat(clients.getOffset(partition, OffsetSpec.latest())).isEqualTo(2);
 
-        long latestOffset = readers.getOffset(partition, OffsetSpec.latest());
+        assertThat(readers.getOffset(partition, OffsetSpec.latest())).isEqualTo(2);
+        assertThat(readers.readValues(partition)).containsExactly("first", "second");
 
-        ExpectedFailures.assertPromise(() -> assertThat(latestOffset).isEqualTo(2));
+        clients.produceValues(partition, List.of("third"));
+        assertThat(readers.getOffset(partition, OffsetSpec.latest())).isEqualTo(3);
+    }
+
+    @Test
+    void findsTheTimestampOfARecordThatIsNotUploaded() throws Exception {
+        TopicPartition partition = createTopic("timed", "first");
+        long timestamp = System.currentTimeMillis() + 60_000;
+        try (var producer = clients.createProducer(Map.of())) {
+            producer.send(new ProducerRecord<>(partition.topic(), 0, timestamp, "key", "second"))
+                    .get();
+        }
+
+        assertThat(readers.getOffset(partition, OffsetSpec.forTimestamp(timestamp)))
+                .isEqualTo(1);
+        assertThat(readers.getOffset(partition, OffsetSpec.maxTimestamp())).isEqualTo(1);
+    }
+
+    @Test
+    void keepsItsLatestOffsetWhileThePartitionHasNoLeader() throws Exception {
+        TopicPartition partition = new TopicPartition("leaderless", 0);
+        clients.createTopic(new NewTopic(partition.topic(), Map.of(0, List.of(3))));
+        clients.produceValues(partition, List.of("first"));
+        assertThat(readers.readValues(partition)).containsExactly("first");
+        // The second upload for a reader is delayed.
+        clients.produceValues(partition, List.of("second"));
+        assertThat(readers.getOffset(partition, OffsetSpec.latest())).isEqualTo(2);
+
+        CLUSTER.killNodes(NodeName.nameBroker(3));
+        try {
+            assertThat(readers.getOffset(partition, OffsetSpec.latest())).isEqualTo(2);
+        } finally {
+            CLUSTER.startNodes();
+        }
     }
 
     @Test

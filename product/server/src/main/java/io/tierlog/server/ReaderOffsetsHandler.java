@@ -1,0 +1,170 @@
+package io.tierlog.server;
+
+import io.tierlog.common.LogPosition;
+import io.tierlog.common.PartitionId;
+import io.tierlog.common.RequestException;
+import io.tierlog.metadata.BrokerRegistration;
+import io.tierlog.metadata.MetadataImage;
+import io.tierlog.metadata.Partition;
+import io.tierlog.metadata.Topic;
+import io.tierlog.server.api.ApiHandler;
+import io.tierlog.server.api.ImageQueries;
+import io.tierlog.server.api.RequestContext;
+import io.tierlog.server.api.ShardMetadata;
+import io.tierlog.server.fetch.ListOffsetsHandler;
+import io.tierlog.server.group.GroupForwarder;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.common.IsolationLevel;
+import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsPartition;
+import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsTopic;
+import org.apache.kafka.common.message.ListOffsetsResponseData;
+import org.apache.kafka.common.message.ListOffsetsResponseData.ListOffsetsPartitionResponse;
+import org.apache.kafka.common.protocol.ByteBufferAccessor;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.ListOffsetsRequest;
+
+/**
+ * Answers ListOffsets on a reader. Answers that depend on records which are not uploaded come from the partition's leader,
+ * because Spark and Sarama discard a position above the latest offset. Owned by one event loop.
+ */
+final class ReaderOffsetsHandler implements ApiHandler<ListOffsetsRequest> {
+    /** Below the time after which {@link GroupForwarder} closes its connection. */
+    private static final int MAX_TIMEOUT_MS = 25_000;
+
+    record OffsetKey(PartitionId partitionId, IsolationLevel isolationLevel) {}
+
+    /** {@code result} starts with the answer for the uploaded records. */
+    private record Query(String topicName, OffsetKey key, long timestamp, ListOffsetsPartitionResponse result) {}
+
+    private final ListOffsetsHandler uploadedOffsets;
+    private final ShardMetadata clusterMetadata;
+    private final GroupForwarder forwarder;
+    private final Map<OffsetKey, Long> reportedOffsets;
+
+    /** {@code reportedOffsets} has the latest offsets that were reported before their upload. All event loops share it. */
+    ReaderOffsetsHandler(
+            ListOffsetsHandler uploadedOffsets,
+            ShardMetadata clusterMetadata,
+            GroupForwarder forwarder,
+            Map<OffsetKey, Long> reportedOffsets) {
+        this.uploadedOffsets = uploadedOffsets;
+        this.clusterMetadata = clusterMetadata;
+        this.forwarder = forwarder;
+        this.reportedOffsets = reportedOffsets;
+    }
+
+    @Override
+    public CompletableFuture<ListOffsetsResponseData> handleRequest(
+            RequestContext context, ListOffsetsRequest request) {
+        return uploadedOffsets
+                .handleRequest(context, request)
+                .thenComposeAsync(
+                        response -> queryLeaders(context, request, response).thenApply(_ -> response),
+                        clusterMetadata.getEventLoop());
+    }
+
+    private CompletableFuture<Void> queryLeaders(
+            RequestContext context, ListOffsetsRequest request, ListOffsetsResponseData response) {
+        MetadataImage image = clusterMetadata.getImage();
+        Map<BrokerRegistration, List<Query>> queriesByLeader = new LinkedHashMap<>();
+        for (Query query : listQueries(image, request, response)) {
+            Partition partition = image.getPartition(query.key().partitionId());
+            BrokerRegistration leader =
+                    partition == null ? null : image.getBroker(partition.state().leaderId());
+            if (leader != null && ImageQueries.isListed(leader)) {
+                queriesByLeader.computeIfAbsent(leader, _ -> new ArrayList<>()).add(query);
+            } else if (query.timestamp() == ListOffsetsRequest.LATEST_TIMESTAMP) {
+                query.result()
+                        .setOffset(Math.max(query.result().offset(), reportedOffsets.getOrDefault(query.key(), 0L)));
+            }
+        }
+        return CompletableFuture.allOf(queriesByLeader.entrySet().stream()
+                .map(entry -> queryLeader(entry.getKey(), context, request, entry.getValue()))
+                .toArray(CompletableFuture<?>[]::new));
+    }
+
+    /** Returns the entries whose answer a later record can change. {@code response} has the order of {@code request}. */
+    private static List<Query> listQueries(
+            MetadataImage image, ListOffsetsRequest request, ListOffsetsResponseData response) {
+        List<Query> queries = new ArrayList<>();
+        IsolationLevel isolationLevel = ListOffsetsHandler.getIsolationLevel(request);
+        for (int topicIndex = 0; topicIndex < request.topics().size(); topicIndex++) {
+            ListOffsetsTopic requestTopic = request.topics().get(topicIndex);
+            Topic topic = image.getTopic(requestTopic.name());
+            for (int index = 0;
+                    topic != null && index < requestTopic.partitions().size();
+                    index++) {
+                long timestamp = requestTopic.partitions().get(index).timestamp();
+                ListOffsetsPartitionResponse result =
+                        response.topics().get(topicIndex).partitions().get(index);
+                if (result.errorCode() == Errors.NONE.code()
+                        && (timestamp == ListOffsetsRequest.LATEST_TIMESTAMP
+                                || timestamp == ListOffsetsRequest.MAX_TIMESTAMP
+                                || (timestamp >= 0 && result.offset() < 0))) {
+                    OffsetKey key =
+                            new OffsetKey(new PartitionId(topic.topicId(), result.partitionIndex()), isolationLevel);
+                    queries.add(new Query(requestTopic.name(), key, timestamp, result));
+                }
+            }
+        }
+        return queries;
+    }
+
+    private CompletableFuture<?> queryLeader(
+            BrokerRegistration leader, RequestContext context, ListOffsetsRequest request, List<Query> queries) {
+        Map<String, ListOffsetsTopic> topics = new LinkedHashMap<>();
+        for (Query query : queries) {
+            topics.computeIfAbsent(query.topicName(), name -> new ListOffsetsTopic().setName(name))
+                    .partitions()
+                    .add(new ListOffsetsPartition()
+                            .setPartitionIndex(query.result().partitionIndex())
+                            .setTimestamp(query.timestamp()));
+        }
+        ListOffsetsRequest forwarded = ListOffsetsRequest.Builder.forConsumer(
+                        false, ListOffsetsHandler.getIsolationLevel(request))
+                .setTargetTimes(List.copyOf(topics.values()))
+                .setTimeoutMs(Math.min(request.timeoutMs(), MAX_TIMEOUT_MS))
+                .build(request.version());
+        CompletableFuture<byte[]> body;
+        try {
+            body = forwarder.forwardRequest(leader, context, forwarded);
+        } catch (RequestException e) {
+            body = CompletableFuture.failedFuture(e);
+        }
+        return body.thenApply(bytes ->
+                        new ListOffsetsResponseData(new ByteBufferAccessor(ByteBuffer.wrap(bytes)), request.version()))
+                .exceptionally(_ -> new ListOffsetsResponseData())
+                .thenAccept(response -> applyResponse(queries, response));
+    }
+
+    private void applyResponse(List<Query> queries, ListOffsetsResponseData response) {
+        Map<String, Map<Integer, ListOffsetsPartitionResponse>> answers = new HashMap<>();
+        response.topics()
+                .forEach(topic -> topic.partitions()
+                        .forEach(answer -> answers.computeIfAbsent(topic.name(), _ -> new HashMap<>())
+                                .put(answer.partitionIndex(), answer)));
+        var unanswered = new ListOffsetsPartitionResponse().setErrorCode(Errors.NOT_LEADER_OR_FOLLOWER.code());
+        for (Query query : queries) {
+            ListOffsetsPartitionResponse result = query.result();
+            var answer =
+                    answers.getOrDefault(query.topicName(), Map.of()).getOrDefault(result.partitionIndex(), unanswered);
+            if (query.timestamp() == ListOffsetsRequest.LATEST_TIMESTAMP && answer.errorCode() == Errors.NONE.code()) {
+                if (answer.offset() > result.offset()) {
+                    reportedOffsets.put(query.key(), answer.offset());
+                } else {
+                    reportedOffsets.remove(query.key());
+                }
+            }
+            result.setErrorCode(answer.errorCode())
+                    .setOffset(answer.offset())
+                    .setTimestamp(answer.timestamp())
+                    .setLeaderEpoch(LogPosition.NO_EPOCH);
+        }
+    }
+}

@@ -1,0 +1,51 @@
+package io.tierlog.server.fetch;
+
+import io.tierlog.broker.LogService;
+import io.tierlog.common.PartitionId;
+import io.tierlog.metadata.Topic;
+import io.tierlog.server.api.ApiHandler;
+import io.tierlog.server.api.RequestContext;
+import io.tierlog.server.api.ShardMetadata;
+import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.common.acl.AclOperation;
+import org.apache.kafka.common.message.ListOffsetsResponseData;
+import org.apache.kafka.common.message.ListOffsetsResponseData.ListOffsetsTopicResponse;
+import org.apache.kafka.common.requests.ListOffsetsRequest;
+
+/** Answers ListOffsets for a reader, and has the records uploaded that its client may then fetch there. */
+public final class ForwardedOffsetsHandler implements ApiHandler<ListOffsetsRequest> {
+    private final ShardMetadata metadata;
+    private final LogService logService;
+    private final ListOffsetsHandler delegate;
+
+    public ForwardedOffsetsHandler(ShardMetadata metadata, LogService logService) {
+        this.metadata = metadata;
+        this.logService = logService;
+        this.delegate = new ListOffsetsHandler(metadata, logService);
+    }
+
+    @Override
+    public CompletableFuture<ListOffsetsResponseData> handleRequest(
+            RequestContext context, ListOffsetsRequest request) {
+        return delegate.handleRequest(context, request)
+                .thenApplyAsync(
+                        response -> {
+                            response.topics().stream()
+                                    .filter(topic ->
+                                            context.getPermissions().allowsTopic(topic.name(), AclOperation.READ))
+                                    .forEach(this::requestUploads);
+                            return response;
+                        },
+                        metadata.getEventLoop());
+    }
+
+    private void requestUploads(ListOffsetsTopicResponse response) {
+        Topic topic = metadata.getImage().getTopic(response.name());
+        if (topic != null) {
+            response.partitions().stream()
+                    .filter(partition -> partition.offset() >= 0)
+                    .forEach(partition ->
+                            logService.requestUpload(new PartitionId(topic.topicId(), partition.partitionIndex())));
+        }
+    }
+}
