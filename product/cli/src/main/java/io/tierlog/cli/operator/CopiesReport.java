@@ -24,7 +24,7 @@ record CopiesReport(TopicPartition partition, PartitionCopies allCopies) {
                 new OperatorRequest.DescribeCopies(partition.topic(), partition.partition());
         AtomicReference<PartitionCopies> copies = new AtomicReference<>();
         Polling.waitUntil(REPORT_TIMEOUT, () -> {
-            PartitionCopies latestCopies = client.sendRequest(request);
+            PartitionCopies latestCopies = RecoveryRequests.sendRequest(client, request);
             copies.set(latestCopies);
             return latestCopies.pendingBrokerIds().isEmpty();
         });

@@ -139,7 +139,6 @@ public final class PartitionCommand {
 
         /** A refused partition does not prevent the recovery of the others. */
         private void recoverAllPartitions(OperatorClient client) throws IOException, InterruptedException {
-            Map<TopicPartition, OffsetRange> plannedGaps = new LinkedHashMap<>();
             Predicate<PartitionEntry> hasNoLeader = partition -> partition.leaderId() == PartitionState.NO_LEADER;
             Polling.waitUntil(
                     ELECTION_TIMEOUT, () -> findPartitions(client, hasNoLeader).isEmpty());
@@ -152,13 +151,15 @@ public final class PartitionCommand {
             leaderlessPartitions.forEach(initialEntries::remove);
             List<TopicPartition> readOnlyPartitions = List.copyOf(initialEntries.keySet());
             showCopies(client, readOnlyPartitions);
-            for (TopicPartition partition : readOnlyPartitions) {
+            Map<TopicPartition, OffsetRange> plannedGaps = new LinkedHashMap<>();
+            RecoveryRequests.callForPartitions(readOnlyPartitions, partition -> {
                 try {
-                    plannedGaps.put(partition, recoverPartition(client, partition));
+                    return Map.of(partition, recoverPartition(client, partition));
                 } catch (RequestException refusal) {
                     printMessage(partition + ": " + refusal.getMessage());
+                    return Map.<TopicPartition, OffsetRange>of();
                 }
-            }
+            }).forEach(plannedGaps::putAll);
             List<Result> results = awaitResults(client, plannedGaps, initialEntries);
             printResult(
                     results,
@@ -178,17 +179,17 @@ public final class PartitionCommand {
 
         /** Prints the copies, and ends the command unless the recovery is confirmed. */
         private void showCopies(OperatorClient client, List<TopicPartition> partitions)
-                throws IOException, InterruptedException {
-            for (TopicPartition partition : partitions) {
+                throws IOException {
+            RecoveryRequests.callForPartitions(partitions, partition -> {
                 try {
-                    printMessage(CopiesReport.fetchReport(client, partition).formatText(provenOnly, keepUnproven));
+                    return CopiesReport.fetchReport(client, partition).formatText(provenOnly, keepUnproven);
                 } catch (RequestException refusal) {
                     if (refusal.getError() != Errors.ELECTION_NOT_NEEDED) {
                         throw refusal;
                     }
-                    printMessage(partition + " has a writable leader");
+                    return partition + " has a writable leader";
                 }
-            }
+            }).forEach(this::printMessage);
             if (!partitions.isEmpty()) {
                 printMessage(
                         "A transaction that has records in a gap, or is open at its start, may end up visible only in other partitions. Brokers log each one that they abort.");
@@ -207,14 +208,14 @@ public final class PartitionCommand {
                     keepUnproven,
                     skipUnreadable);
             try {
-                return client.sendRequest(request);
+                return RecoveryRequests.sendRequest(client, request);
             } catch (RequestException refusal) {
                 if (refusal.getError() != Errors.REPLICA_NOT_AVAILABLE) {
                     throw refusal;
                 }
                 // The controller waits for new log reports.
                 CopiesReport.fetchReport(client, partition);
-                return client.sendRequest(request);
+                return RecoveryRequests.sendRequest(client, request);
             }
         }
 
