@@ -153,13 +153,14 @@ public final class PartitionCommand {
             showCopies(client, readOnlyPartitions);
             Map<TopicPartition, OffsetRange> plannedGaps = new LinkedHashMap<>();
             RecoveryRequests.callForPartitions(readOnlyPartitions, partition -> {
-                try {
-                    return Map.of(partition, recoverPartition(client, partition));
-                } catch (RequestException refusal) {
-                    printMessage(partition + ": " + refusal.getMessage());
-                    return Map.<TopicPartition, OffsetRange>of();
-                }
-            }).forEach(plannedGaps::putAll);
+                        try {
+                            return Map.of(partition, recoverPartition(client, partition));
+                        } catch (RequestException refusal) {
+                            printMessage(partition + ": " + refusal.getMessage());
+                            return Map.<TopicPartition, OffsetRange>of();
+                        }
+                    })
+                    .forEach(plannedGaps::putAll);
             List<Result> results = awaitResults(client, plannedGaps, initialEntries);
             printResult(
                     results,
@@ -178,18 +179,18 @@ public final class PartitionCommand {
         }
 
         /** Prints the copies, and ends the command unless the recovery is confirmed. */
-        private void showCopies(OperatorClient client, List<TopicPartition> partitions)
-                throws IOException {
+        private void showCopies(OperatorClient client, List<TopicPartition> partitions) throws IOException {
             RecoveryRequests.callForPartitions(partitions, partition -> {
-                try {
-                    return CopiesReport.fetchReport(client, partition).formatText(provenOnly, keepUnproven);
-                } catch (RequestException refusal) {
-                    if (refusal.getError() != Errors.ELECTION_NOT_NEEDED) {
-                        throw refusal;
-                    }
-                    return partition + " has a writable leader";
-                }
-            }).forEach(this::printMessage);
+                        try {
+                            return CopiesReport.fetchReport(client, partition).formatText(provenOnly, keepUnproven);
+                        } catch (RequestException refusal) {
+                            if (refusal.getError() != Errors.ELECTION_NOT_NEEDED) {
+                                throw refusal;
+                            }
+                            return partition + " has a writable leader";
+                        }
+                    })
+                    .forEach(this::printMessage);
             if (!partitions.isEmpty()) {
                 printMessage(
                         "A transaction that has records in a gap, or is open at its start, may end up visible only in other partitions. Brokers log each one that they abort.");

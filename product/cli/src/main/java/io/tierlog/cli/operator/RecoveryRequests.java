@@ -1,16 +1,16 @@
 package io.tierlog.cli.operator;
 
-import io.tierlog.server.operator.OperatorRequest;
-import org.apache.kafka.common.TopicPartition;
-import io.tierlog.server.operator.OperatorClient;
-import java.util.concurrent.CancellationException;
-import org.apache.kafka.common.protocol.Errors;
-import java.time.Duration;
-import java.io.UncheckedIOException;
 import io.tierlog.common.RequestException;
+import io.tierlog.server.operator.OperatorClient;
+import io.tierlog.server.operator.OperatorRequest;
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CancellationException;
 import java.util.stream.Gatherers;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.protocol.Errors;
 
 /** Sends the requests of {@code partition recover}, for each of which the controller searches the bucket. */
 final class RecoveryRequests {
@@ -25,7 +25,8 @@ final class RecoveryRequests {
     private RecoveryRequests() {}
 
     /** Repeats {@code request} for {@link #STORE_RETRY_TIMEOUT} while the search fails, which precedes the controller's decision. */
-    static <R> R sendRequest(OperatorClient client, OperatorRequest<R> request) throws IOException, InterruptedException {
+    static <R> R sendRequest(OperatorClient client, OperatorRequest<R> request)
+            throws IOException, InterruptedException {
         long deadlineNanos = System.nanoTime() + STORE_RETRY_TIMEOUT.toNanos();
         while (true) {
             try {

@@ -1,23 +1,24 @@
 package io.tierlog.systemtests.recovery;
 
-import io.tierlog.systemtests.harness.TestCluster;
-import org.apache.kafka.clients.admin.NewTopic;
-import java.time.Duration;
-import io.tierlog.localstore.proxy.Fault;
-import java.util.List;
-import org.apache.kafka.clients.consumer.ConsumerRecord;
-import io.tierlog.localstore.proxy.FaultRule;
-import java.util.stream.IntStream;
-import io.tierlog.cli.cluster.NodeName;
-import java.util.Map;
-import io.tierlog.systemtests.harness.Conditions;
-import org.junit.jupiter.api.BeforeEach;
-import org.apache.kafka.clients.producer.ProducerRecord;
-import org.junit.jupiter.api.Test;
-import org.apache.kafka.common.TopicPartition;
-import io.tierlog.systemtests.harness.TestClients;
-import org.junit.jupiter.api.extension.RegisterExtension;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tierlog.cli.cluster.NodeName;
+import io.tierlog.localstore.proxy.Fault;
+import io.tierlog.localstore.proxy.FaultRule;
+import io.tierlog.systemtests.harness.Conditions;
+import io.tierlog.systemtests.harness.TestClients;
+import io.tierlog.systemtests.harness.TestCluster;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
 
 /** One {@code partition recover --all} of partitions that each had an open upload, which the controller must look for in the bucket. */
 class ManyPartitionsRecoveryTest {
@@ -61,7 +62,8 @@ class ManyPartitionsRecoveryTest {
                         .withUriPattern("prefix=metadata")
                         .withInterval(5));
 
-        cluster.runCommand("partition", "recover", "--all", "--accept-data-loss").requireSuccess();
+        cluster.runCommand("partition", "recover", "--all", "--accept-data-loss")
+                .requireSuccess();
 
         assertRecordsSurvive();
     }
@@ -72,7 +74,8 @@ class ManyPartitionsRecoveryTest {
         cluster.getStoreFaults().setRules(FaultRule.addLatency(latency).withUriPattern(SEARCH_PATTERN));
         long startNanos = System.nanoTime();
 
-        cluster.runCommand("partition", "recover", "--all", "--accept-data-loss").requireSuccess();
+        cluster.runCommand("partition", "recover", "--all", "--accept-data-loss")
+                .requireSuccess();
 
         // Each partition takes two requests, and each request two listings.
         Duration sequentialDuration = latency.multipliedBy(4 * PARTITION_COUNT);
