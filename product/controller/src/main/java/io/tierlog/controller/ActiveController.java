@@ -75,6 +75,7 @@ final class ActiveController implements BucketJobs.Host {
     private final BucketJobs.Factory bucketJobsFactory;
     private final Owner owner;
     private final long term;
+    private final boolean remoteAckDefault;
     private final ScopedLoop loop;
     private final FailureDetector detector;
     private final ReaderRegistry readers;
@@ -105,6 +106,7 @@ final class ActiveController implements BucketJobs.Host {
         this.bucketJobsFactory = bucketJobsFactory;
         this.owner = owner;
         this.term = term;
+        this.remoteAckDefault = config.remoteAckDefault();
         this.loop = new ScopedLoop(controllerLoop);
         this.detector = new FailureDetector(config, runningClock, this::getImage);
         this.readers = new ReaderRegistry(runningClock);
@@ -133,7 +135,7 @@ final class ActiveController implements BucketJobs.Host {
     }
 
     void start() {
-        proposals.submitDecision(Priority.FAILOVER, this::formatCluster, () -> {
+        proposals.submitDecision(Priority.FAILOVER, this::decideFirstEntry, () -> {
             detector.startInitialTimeout();
             readers.startInitialDelay();
             periodicDecisions.start();
@@ -301,6 +303,18 @@ final class ActiveController implements BucketJobs.Host {
     @Override
     public void haltController(String reason) {
         owner.haltController(reason);
+    }
+
+    /** It precedes every session, so no broker acknowledges a write under the default of an older release or snapshot. */
+    private void decideFirstEntry(EntryBuilder entry) {
+        formatCluster(entry);
+        if (entry.getImage().remoteAckDefault() != remoteAckDefault
+                && !entry.getImage().topics().isEmpty()) {
+            LOG.warn(
+                    "Applying default.remote.ack.enable={} of this controller to the topics that do not set remote.ack.enable",
+                    remoteAckDefault);
+        }
+        entry.setRemoteAckDefault(remoteAckDefault);
     }
 
     /** The wall clock gives a new cluster's time its origin, for display. Ages are differences, so a wrong one is harmless. */

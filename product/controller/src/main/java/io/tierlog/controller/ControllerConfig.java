@@ -15,6 +15,7 @@ import java.time.Duration;
  * @param maxProposalsPerEntry the number of requests and decisions that one entry holds at most
  * @param deltaHistoryBytes the recent entries that are kept for brokers; one that is further behind gets a snapshot
  * @param deletionDelay how long a topic deletion, a lowered retention or a DeleteRecords request can be undone
+ * @param remoteAckDefault the value of {@code remote.ack.enable} for the topics that do not set it
  */
 public record ControllerConfig(
         Endpoint listenAddress,
@@ -26,9 +27,11 @@ public record ControllerConfig(
         int deltaHistoryBytes,
         int snapshotChunkBytes,
         BucketConfig bucket,
-        Duration deletionDelay) {
-    public static ControllerConfig createDefault(Endpoint listenAddress, Duration deletionDelay) {
-        return createWithSizes(listenAddress, 1000, 8 << 20, 1 << 20, deletionDelay);
+        Duration deletionDelay,
+        boolean remoteAckDefault) {
+    public static ControllerConfig createDefault(
+            Endpoint listenAddress, Duration deletionDelay, boolean remoteAckDefault) {
+        return createWithSizes(listenAddress, 1000, 8 << 20, 1 << 20, deletionDelay, remoteAckDefault);
     }
 
     /** Returns the default timeouts with other size limits. */
@@ -37,7 +40,8 @@ public record ControllerConfig(
             int maxProposalsPerEntry,
             int deltaHistoryBytes,
             int snapshotChunkBytes,
-            Duration deletionDelay) {
+            Duration deletionDelay,
+            boolean remoteAckDefault) {
         return new ControllerConfig(
                 listenAddress,
                 Duration.ofSeconds(1),
@@ -48,6 +52,7 @@ public record ControllerConfig(
                 deltaHistoryBytes,
                 snapshotChunkBytes,
                 BucketConfig.DEFAULT,
-                deletionDelay);
+                deletionDelay,
+                remoteAckDefault);
     }
 }

@@ -40,7 +40,8 @@ public final class ControllerProcess implements AutoCloseable {
         this.log = new RatisConsensusLog(environment, raftConfig);
         this.controller = new Controller(
                 environment,
-                ControllerConfig.createDefault(config.listenAddress(), config.deletionDelay()),
+                ControllerConfig.createDefault(
+                        config.listenAddress(), config.deletionDelay(), config.remoteAckDefault()),
                 log,
                 store);
     }

@@ -436,6 +436,7 @@ final class FakeBroker implements CoordinatorHost {
                 topicIds,
                 0,
                 image.firstTrackedProducerId(),
+                image.remoteAckDefault(),
                 image.deletionQueue().withEnabled(isDeletionEnabled),
                 image.unpublishedGaps(),
                 image.accessControl(),

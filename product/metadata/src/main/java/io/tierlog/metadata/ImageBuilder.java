@@ -29,6 +29,7 @@ final class ImageBuilder {
     private TreePMap<String, UUID> topicIdsByName;
     private long nextProducerId;
     private long firstTrackedProducerId;
+    private boolean remoteAckDefault;
     private DeletionQueue deletionQueue;
     private TreePMap<PartitionId, UnpublishedGap> unpublishedGaps;
     private AccessControl accessControl;
@@ -50,6 +51,7 @@ final class ImageBuilder {
         topicIdsByName = image.topicIdsByName();
         nextProducerId = image.nextProducerId();
         firstTrackedProducerId = image.firstTrackedProducerId();
+        remoteAckDefault = image.remoteAckDefault();
         deletionQueue = image.deletionQueue();
         unpublishedGaps = image.unpublishedGaps();
         accessControl = image.accessControl();
@@ -72,6 +74,7 @@ final class ImageBuilder {
                 topicIdsByName,
                 nextProducerId,
                 firstTrackedProducerId,
+                remoteAckDefault,
                 deletionQueue,
                 unpublishedGaps,
                 accessControl,
@@ -86,6 +89,10 @@ final class ImageBuilder {
             case MetadataRecord.ClusterFormatted formatted -> {
                 clusterId = formatted.clusterId();
                 clusterTimeMs = formatted.clusterTimeMs();
+            }
+            case MetadataRecord.RemoteAckDefaultChanged(boolean enabled) -> {
+                remoteAckDefault = enabled;
+                topics.values().forEach(topic -> changeTopic(topic.topicId(), topic.name(), topic.config()));
             }
             case MetadataRecord.BucketIdentified identified -> bucketId = identified.bucketId();
             case MetadataRecord.FeatureLevelRaised(int level) -> featureLevel = level;
@@ -191,7 +198,8 @@ final class ImageBuilder {
         }
     }
 
-    private void changeTopic(UUID topicId, String name, TopicConfig config) {
+    private void changeTopic(UUID topicId, String name, TopicConfig settings) {
+        TopicConfig config = settings.applyDefaults(name, remoteAckDefault);
         Topic topic = topics.get(topicId);
         setTopic(topic == null ? new Topic(topicId, name, config, List.of()) : topic.withSettings(name, config));
     }

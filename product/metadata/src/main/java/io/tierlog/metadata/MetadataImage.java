@@ -24,6 +24,7 @@ import org.pcollections.TreePMap;
  * @param restoreState null unless this generation began with a restore
  * @param firstTrackedProducerId the lowest producer id that was allocated after the last topic deletion or restore. A
  *     producer below it may continue its sequence in a log that has no state for it
+ * @param remoteAckDefault the value of {@code remote.ack.enable} for the topics that do not set it
  */
 public record MetadataImage(
         UUID clusterId,
@@ -37,6 +38,7 @@ public record MetadataImage(
         TreePMap<String, UUID> topicIdsByName,
         long nextProducerId,
         long firstTrackedProducerId,
+        boolean remoteAckDefault,
         DeletionQueue deletionQueue,
         TreePMap<PartitionId, UnpublishedGap> unpublishedGaps,
         AccessControl accessControl,
@@ -58,6 +60,7 @@ public record MetadataImage(
             TreePMap.empty(),
             0,
             0,
+            false,
             DeletionQueue.EMPTY,
             TreePMap.empty(),
             AccessControl.EMPTY,
@@ -97,6 +100,7 @@ public record MetadataImage(
                 topicIdsByName,
                 nextProducerId,
                 firstTrackedProducerId,
+                remoteAckDefault,
                 deletionQueue,
                 unpublishedGaps,
                 accessControl,

@@ -31,6 +31,9 @@ public sealed interface MetadataRecord {
     /** Sets {@link MetadataImage#bucketId}, after its marker object is in the bucket. */
     record BucketIdentified(UUID bucketId) implements MetadataRecord {}
 
+    /** Sets {@link MetadataImage#remoteAckDefault}, and applies it to every topic. */
+    record RemoteAckDefaultChanged(boolean enabled) implements MetadataRecord {}
+
     record ProducerIdsAllocated(long nextProducerId) implements MetadataRecord {}
 
     /** A new registration, or a new status of the current one. */

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param compaction null unless {@code cleanup.policy} includes {@code compact}. Without {@code delete} in it, the total
  *     retention limits are -1
  * @param compression null for {@code compression.type=producer}
+ * @param remoteAckDefault the value of {@code remoteAckEnabled} without an explicit setting; see {@link #applyDefaults}
  */
 public record TopicConfig(
         SortedMap<String, String> explicitSettings,
@@ -31,7 +32,8 @@ public record TopicConfig(
         long timestampAfterMaxMs,
         @AddedField @Nullable CompactionConfig compaction,
         @AddedField @Nullable CompressionConfig compression,
-        @AddedField boolean remoteAckEnabled) {
+        @AddedField boolean remoteAckEnabled,
+        @AddedField boolean remoteAckDefault) {
     /** The upper limit of {@code max.message.bytes}: the largest batch that a broker stores. */
     public static final int MAX_MESSAGE_BYTES_LIMIT = 16 << 20;
 
@@ -42,6 +44,35 @@ public record TopicConfig(
      */
     public static TopicConfig parseSettings(Map<String, String> settings) {
         return TopicSettings.parseSettings(settings);
+    }
+
+    /**
+     * Returns these settings under the cluster's {@link MetadataImage#remoteAckDefault}, as every topic of an image has them. It does not
+     * apply to the internal topic, whose coordinators choose which answers wait for the bucket.
+     */
+    public TopicConfig applyDefaults(String topicName, boolean clusterRemoteAckDefault) {
+        boolean newDefault =
+                clusterRemoteAckDefault && !TopicPolicy.selectPolicy(topicName).internal();
+        return newDefault == remoteAckDefault
+                ? this
+                : new TopicConfig(
+                        explicitSettings,
+                        minIsrSize,
+                        segmentBytes,
+                        segmentMs,
+                        segmentJitterMs,
+                        retentionMs,
+                        retentionBytes,
+                        localRetentionMs,
+                        localRetentionBytes,
+                        maxMessageBytes,
+                        useLogAppendTime,
+                        timestampBeforeMaxMs,
+                        timestampAfterMaxMs,
+                        compaction,
+                        compression,
+                        explicitSettings.containsKey(TopicSettings.REMOTE_ACK) ? remoteAckEnabled : newDefault,
+                        newDefault);
     }
 
     /** Returns a short value of the setting {@code name} that has the same effect as the valid {@code value}. */

@@ -29,6 +29,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The definitions of the topic settings, with Kafka's names and types. */
 final class TopicSettings {
+    static final String REMOTE_ACK = "remote.ack.enable";
+
     private static final String MIN_ISR = "min.insync.replicas";
     private static final String LOG_APPEND_TIME = "LogAppendTime";
     private static final String UNLIMITED = Long.toString(Long.MAX_VALUE);
@@ -47,7 +49,8 @@ final class TopicSettings {
             new Definition("segment.bytes", INT, Integer.toString(256 << 20), atLeast(64 << 10)),
             new Definition(
                     "segment.ms", LONG, Long.toString(Duration.ofMinutes(15).toMillis()), atLeast(1)),
-            new Definition("remote.ack.enable", BOOLEAN, "false", ANY_VALUE),
+            // TopicConfig.applyDefaults replaces this default by the cluster's.
+            new Definition(REMOTE_ACK, BOOLEAN, "false", ANY_VALUE),
             new Definition("segment.jitter.ms", LONG, "0", atLeast(0)),
             new Definition(
                     "retention.ms", LONG, Long.toString(Duration.ofDays(180).toMillis()), atLeast(-1)),
@@ -140,9 +143,12 @@ final class TopicSettings {
     static List<SettingDescription> describeSettings(TopicConfig config, int replicationFactor) {
         List<SettingDescription> descriptions = new ArrayList<>();
         for (Definition definition : DEFINITIONS.values()) {
-            String defaultValue = definition.name().equals(MIN_ISR)
-                    ? Integer.toString(Math.min(Integer.parseInt(definition.defaultValue()), replicationFactor))
-                    : definition.defaultValue();
+            String defaultValue = switch (definition.name()) {
+                case MIN_ISR ->
+                    Integer.toString(Math.min(Integer.parseInt(definition.defaultValue()), replicationFactor));
+                case REMOTE_ACK -> Boolean.toString(config.remoteAckDefault());
+                default -> definition.defaultValue();
+            };
             String value = config.explicitSettings().get(definition.name());
             descriptions.add(new SettingDescription(
                     definition.name(),
@@ -171,7 +177,8 @@ final class TopicSettings {
                 getNumber("message.timestamp.after.max.ms"),
                 hasCleanupPolicy("compact") ? createCompactionConfig() : null,
                 createCompressionConfig(),
-                Boolean.parseBoolean(getValue("remote.ack.enable")));
+                Boolean.parseBoolean(getValue(REMOTE_ACK)),
+                false);
     }
 
     private boolean hasCleanupPolicy(String policy) {

@@ -35,6 +35,7 @@ class TopicConfigTest {
                         Long.MAX_VALUE,
                         null,
                         null,
+                        false,
                         false));
     }
 

@@ -104,7 +104,7 @@ public final class BucketCheck {
             problems.add(
                     new Problem(
                             Severity.WARNING,
-                            "The store ignores If-None-Match on PUT; restore and remote.ack.enable need it, and without it a broker that is cut off from the controllers can leave tail objects that are never deleted"));
+                            "The store ignores If-None-Match on PUT, so topics with remote.ack.enable=true, the default, accept no writes with acks=all. Use a store that enforces it, or set default.remote.ack.enable=false on the controllers, with which acknowledged records can be lost. A restore needs it too, and without it a broker that is cut off from the controllers can leave tail objects that are never deleted"));
         }
     }
 

@@ -92,16 +92,16 @@ public final class SeedRun {
         cluster.getControllers()
                 .setDeletionDelay(cluster.chooseElement(
                         List.of(Duration.ZERO, Duration.ofSeconds(3), Duration.ofSeconds(20), Duration.ofDays(1))));
+        // Writes that wait for the store cannot fill the disks during its outage.
+        boolean remoteAck = simulation.getSeed() % 4 != 0 && incident != Incident.FULL_DISKS;
+        cluster.getControllers().setRemoteAckDefault(remoteAck);
         cluster.startAllNodes();
         cluster.waitUntilHealthy();
         Map<String, String> settings = new TreeMap<>();
         settings.put("segment.bytes", "65536");
         settings.put("segment.ms", cluster.chooseElement(List.of("150", "700", "3000", "900000")));
         settings.put("segment.jitter.ms", "100");
-        // Writes that wait for the store cannot fill the disks during its outage.
-        settings.put(
-                "remote.ack.enable",
-                Boolean.toString(simulation.getSeed() % 4 == 1 && incident != Incident.FULL_DISKS));
+        settings.put("remote.ack.enable", Boolean.toString(remoteAck));
         settings.put("local.retention.ms", cluster.chooseElement(List.of("1", "1", "2000", "-2")));
         switch (random.nextInt(6)) {
             case 0 -> settings.put("retention.bytes", "50000");

@@ -31,6 +31,7 @@ class PlantedFaultTest {
 
     @BeforeEach
     void writeRecords() {
+        cluster.getControllers().setRemoteAckDefault(false);
         cluster.startAllNodes();
         cluster.waitUntilHealthy();
         partitionId = cluster.createTopic("events", 1, Map.of("retention.ms", "20000", "segment.ms", "900000"))

@@ -111,6 +111,7 @@ final class SyntheticCatalog {
                 image.topicIdsByName(),
                 image.nextProducerId(),
                 image.firstTrackedProducerId(),
+                image.remoteAckDefault(),
                 image.deletionQueue(),
                 image.unpublishedGaps(),
                 image.accessControl(),

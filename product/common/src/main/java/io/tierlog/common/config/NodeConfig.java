@@ -45,6 +45,7 @@ public record NodeConfig(
         int shardCount,
         Duration producerIdExpiration,
         Duration deletionDelay,
+        boolean remoteAckDefault,
         Duration offsetsRetention,
         Duration maxTransactionTimeout,
         boolean autoCreateTopics) {
@@ -166,6 +167,7 @@ public record NodeConfig(
                 Settings.SHARD_COUNT.findValue(values).orElseGet(NodeConfig::computeDefaultShardCount),
                 Settings.PRODUCER_ID_EXPIRATION.findValue(values).orElse(Duration.ofDays(7)),
                 Settings.DELETION_DELAY.findValue(values).orElse(Duration.ofHours(24)),
+                Settings.REMOTE_ACK_DEFAULT.findValue(values).orElse(true),
                 Settings.OFFSETS_RETENTION.findValue(values).orElse(Duration.ofDays(400)),
                 Settings.MAX_TRANSACTION_TIMEOUT.findValue(values).orElse(Duration.ofHours(1)),
                 Settings.AUTO_CREATE_TOPICS.findValue(values).orElse(false));
@@ -225,6 +227,7 @@ public record NodeConfig(
                 newShardCount,
                 producerIdExpiration,
                 deletionDelay,
+                remoteAckDefault,
                 offsetsRetention,
                 maxTransactionTimeout,
                 autoCreateTopics);

@@ -55,6 +55,8 @@ final class Settings {
     static final Setting<Duration> DELETION_DELAY = new Setting<>(
             "deletion.delay.ms",
             value -> Duration.ofMillis(value.equals("0") ? 0 : parsePositiveNumber(value, Long.MAX_VALUE / 1_000_000)));
+    static final Setting<Boolean> REMOTE_ACK_DEFAULT =
+            new Setting<>("default.remote.ack.enable", Settings::parseBoolean);
     static final Setting<Long> SCRUB_BYTES_PER_SECOND = new Setting<>(
             "scrub.bytes.per.second", value -> value.equals("0") ? 0 : parsePositiveNumber(value, Long.MAX_VALUE));
     static final Setting<Duration> SCRUB_INTERVAL = new Setting<>(
@@ -105,6 +107,7 @@ final class Settings {
             SHARD_COUNT,
             PRODUCER_ID_EXPIRATION,
             DELETION_DELAY,
+            REMOTE_ACK_DEFAULT,
             MAX_TRANSACTION_TIMEOUT,
             OFFSETS_RETENTION);
 

@@ -214,6 +214,16 @@ public final class EntryBuilder {
         }
     }
 
+    /** Sets {@link MetadataImage#remoteAckDefault}. */
+    public void setRemoteAckDefault(boolean enabled) {
+        if (getImage().remoteAckDefault() != enabled) {
+            entry.addRecord(new MetadataRecord.RemoteAckDefaultChanged(enabled));
+            if (!enabled) {
+                getTailDecisions().requireSeals();
+            }
+        }
+    }
+
     /** Keeps the verified objects of aborted uploads for the recovery of their partition. */
     public void keepAbortedSegments(PartitionId partitionId, List<RemoteSegment> segments) {
         detachedSegments.keepAbortedSegments(partitionId, segments);

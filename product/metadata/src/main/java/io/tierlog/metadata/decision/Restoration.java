@@ -60,6 +60,7 @@ public final class Restoration {
                 snapshot.topicIdsByName(),
                 (long) generation << PRODUCER_ID_COUNTER_BITS,
                 (long) generation << PRODUCER_ID_COUNTER_BITS,
+                snapshot.remoteAckDefault(),
                 snapshot.deletionQueue().restoreQueue(),
                 TreePMap.empty(),
                 snapshot.accessControl(),

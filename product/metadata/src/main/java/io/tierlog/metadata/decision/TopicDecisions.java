@@ -123,7 +123,8 @@ final class TopicDecisions {
         }
         request.removedSettings().forEach(settings::remove);
         settings.putAll(request.changedSettings());
-        TopicConfig config = TopicConfig.parseSettings(settings);
+        TopicConfig config = TopicConfig.parseSettings(settings)
+                .applyDefaults(topic.name(), entry.getImage().remoteAckDefault());
         if (topic.getPolicy().internal() && (config.compaction() != null || config.compression() != null)) {
             throw new RequestException(
                     Errors.INVALID_CONFIG,

@@ -108,7 +108,7 @@ public final class CreateTopicsHandler implements ApiHandler<CreateTopicsRequest
         return assignments;
     }
 
-    private static void describeTopic(
+    private void describeTopic(
             CreatableTopicResult result,
             CreatedTopic created,
             boolean validateOnly,
@@ -116,8 +116,9 @@ public final class CreateTopicsHandler implements ApiHandler<CreateTopicsRequest
         result.setTopicId(validateOnly ? Uuid.ZERO_UUID : ImageQueries.convertToKafkaId(created.topicId()))
                 .setNumPartitions(created.partitionCount())
                 .setReplicationFactor((short) created.replicationFactor());
-        for (SettingDescription setting :
-                TopicConfig.parseSettings(created.settings()).describeSettings(created.replicationFactor())) {
+        for (SettingDescription setting : TopicConfig.parseSettings(created.settings())
+                .applyDefaults(result.name(), metadata.getImage().remoteAckDefault())
+                .describeSettings(created.replicationFactor())) {
             result.configs()
                     .add(sharedConfigs.computeIfAbsent(
                             setting,

@@ -78,7 +78,7 @@ final class ConditionalWriteCheck {
                     } else if (!failed && !passed) {
                         failed = true;
                         LOG.error(
-                                "The store ignores If-None-Match on key={}; topics with remote.ack.enable=true accept no writes with acks=all",
+                                "The store ignores If-None-Match on key={}; topics with remote.ack.enable=true accept no writes with acks=all. Use a store that enforces it, or set default.remote.ack.enable=false on the controllers, with which acknowledged records can be lost",
                                 key);
                     }
                 },

@@ -119,7 +119,7 @@ public final class TailCursor {
     /** Returns why no acknowledgement can wait for the bucket at present, or null. */
     public @Nullable String findStallReason() {
         if (shard.getUploader().getWriteCheck().hasFailed()) {
-            return "the object store ignores If-None-Match";
+            return "the object store ignores If-None-Match. Use a store that enforces it, or set remote.ack.enable=false on the topic or default.remote.ack.enable=false on the controllers";
         }
         return shard.getUploader().isStalled() ? "its leader cannot write to the object store" : null;
     }

@@ -29,6 +29,7 @@ public final class SimulatedControllers {
     private final List<SimulatedNode> nodes;
     private SimulatedQuorum quorum;
     private Duration deletionDelay = Duration.ZERO;
+    private boolean remoteAckDefault = true;
     private final Map<SimulatedNode, Controller> controllers = new LinkedHashMap<>();
     private MetadataImage committedImage = MetadataImage.EMPTY;
 
@@ -57,6 +58,11 @@ public final class SimulatedControllers {
         deletionDelay = delay;
     }
 
+    /** Sets {@code default.remote.ack.enable} for the controllers that start later. */
+    public void setRemoteAckDefault(boolean enabled) {
+        remoteAckDefault = enabled;
+    }
+
     /** Starts the stopped controllers. */
     public void startControllers() {
         for (SimulatedNode node : nodes) {
@@ -64,7 +70,7 @@ public final class SimulatedControllers {
                 NodeEnvironment environment = node.start();
                 Controller controller = new Controller(
                         environment,
-                        TinyConfigs.createControllerConfig(getAddress(node), deletionDelay),
+                        TinyConfigs.createControllerConfig(getAddress(node), deletionDelay, remoteAckDefault),
                         quorum.createLog(node),
                         simulation.getObjectStore().createClient(node));
                 controllers.put(node, controller);

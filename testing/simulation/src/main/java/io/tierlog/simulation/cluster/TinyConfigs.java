@@ -83,7 +83,8 @@ public final class TinyConfigs {
     }
 
     /** Returns the default timeouts with tiny sizes, so that a simulation reaches every limit. */
-    public static ControllerConfig createControllerConfig(Endpoint listenAddress, Duration deletionDelay) {
-        return ControllerConfig.createWithSizes(listenAddress, 8, 4096, 512, deletionDelay);
+    public static ControllerConfig createControllerConfig(
+            Endpoint listenAddress, Duration deletionDelay, boolean remoteAckDefault) {
+        return ControllerConfig.createWithSizes(listenAddress, 8, 4096, 512, deletionDelay, remoteAckDefault);
     }
 }

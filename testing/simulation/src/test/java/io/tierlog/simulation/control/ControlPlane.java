@@ -89,7 +89,7 @@ final class ControlPlane {
         NodeEnvironment environment = node.start();
         Controller controller = new Controller(
                 environment,
-                TinyConfigs.createControllerConfig(getAddress(node), Duration.ZERO),
+                TinyConfigs.createControllerConfig(getAddress(node), Duration.ZERO, true),
                 quorum.createLog(node),
                 simulation.getObjectStore().createClient(node));
         controllers.put(node.getName(), controller);

@@ -25,7 +25,6 @@ class LostTailIssuesTest extends KnownIssueFixture {
     private static final String VALUE = "acknowledged";
 
     @Test
-    @ExpectedFailure("By default, a write is acknowledged before the bucket has it")
     void keepsAnAcknowledgedRecordAfterTheLossOfEveryDisk() {
         PartitionId orders = createTopic("orders", FIRST_BROKERS, Map.of());
         produceValue(orders, "first");
@@ -37,7 +36,7 @@ class LostTailIssuesTest extends KnownIssueFixture {
 
         Map<Long, String> values = consumeValues(orders);
         assertThat(values).containsValue("first");
-        assertPromise(() -> offset.ifPresent(acknowledged -> assertThat(values).containsEntry(acknowledged, VALUE)));
+        offset.ifPresent(acknowledged -> assertThat(values).containsEntry(acknowledged, VALUE));
     }
 
     @Test

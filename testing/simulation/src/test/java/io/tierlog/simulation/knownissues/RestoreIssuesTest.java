@@ -38,7 +38,6 @@ class RestoreIssuesTest extends KnownIssueFixture {
     }
 
     @Test
-    @ExpectedFailure("A topic that no snapshot has vanishes with its disks, without a gap")
     void knowsEveryTopicThatHasAcknowledgedARecord() {
         runForSeconds(5);
         store.setOutage(true);
@@ -48,9 +47,9 @@ class RestoreIssuesTest extends KnownIssueFixture {
         restoreControllers();
         recoverPartitions();
 
-        assertPromise(() -> offset.ifPresent(_ -> assertThat(cluster.getImage().getPartition(orders))
+        offset.ifPresent(_ -> assertThat(cluster.getImage().getPartition(orders))
                 .as("the partition")
-                .isNotNull()));
+                .isNotNull());
     }
 
     @Test

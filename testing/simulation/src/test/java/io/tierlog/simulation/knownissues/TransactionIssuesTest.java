@@ -146,8 +146,6 @@ class TransactionIssuesTest extends KnownIssueFixture {
     }
 
     @Test
-    @ExpectedFailure(
-            "With the default settings, a lost tail removes a committed transaction from only some of its partitions")
     void keepsATransactionAtomicAcrossALostTail() {
         PartitionId debit = createTopic("debit", FIRST_BROKERS, Map.of());
         PartitionId credit = createTopic("credit", LAST_BROKERS, Map.of());
@@ -161,8 +159,7 @@ class TransactionIssuesTest extends KnownIssueFixture {
 
         assertThat(transactions.isVisible(transaction, debit)).isTrue();
         boolean visible = transactions.isVisible(transaction, credit);
-        assertPromise(
-                () -> assertThat(visible).as("visible in the second topic").isTrue());
+        assertThat(visible).as("visible in the second topic").isTrue();
     }
 
     @Test

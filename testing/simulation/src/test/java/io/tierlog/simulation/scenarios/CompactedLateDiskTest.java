@@ -12,6 +12,11 @@ import org.junit.jupiter.api.RepeatedTest;
 /** The disks of a compacted partition return after a recovery, when compaction has passed the gap. */
 class CompactedLateDiskTest extends SimulatedScenarioFixture {
     @Override
+    boolean needsLocalAcknowledgements() {
+        return true;
+    }
+
+    @Override
     Map<String, String> getTopicSettings() {
         return Map.of("cleanup.policy", "compact", "min.cleanable.dirty.ratio", "0", "segment.ms", "200");
     }

@@ -17,6 +17,11 @@ import org.junit.jupiter.api.RepeatedTest;
 class DamagedDiskScenariosTest extends SimulatedScenarioFixture {
     private static final long CAPACITY_BYTES = 100_000;
 
+    @Override
+    boolean needsLocalAcknowledgements() {
+        return true;
+    }
+
     @RepeatedTest(SEED_COUNT)
     void deletesARedundantQuarantineWhoseSpaceIsNeeded() {
         startCluster();

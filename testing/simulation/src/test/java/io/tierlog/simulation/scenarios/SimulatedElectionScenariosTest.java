@@ -22,6 +22,11 @@ class SimulatedElectionScenariosTest extends SimulatedScenarioFixture {
     /** Longer than the controller waits for an unavailable replica. */
     private static final Duration OBSERVATION_DURATION = Duration.ofSeconds(30);
 
+    @Override
+    boolean needsLocalAcknowledgements() {
+        return true;
+    }
+
     @RepeatedTest(SEED_COUNT)
     void keepsRecordsAfterFollowerRestartAndLeaderLoss() {
         startCluster();

@@ -33,6 +33,11 @@ class SimulatedRecoveryTest extends SimulatedScenarioFixture {
     private SimulatedBucket bucket;
 
     @Override
+    boolean needsLocalAcknowledgements() {
+        return true;
+    }
+
+    @Override
     int getBrokerCount() {
         return 4;
     }

@@ -62,6 +62,12 @@ abstract class SimulatedScenarioFixture {
         network = simulation.getNetwork();
         store = simulation.getObjectStore();
         checker = new InvariantChecker(cluster);
+        cluster.getControllers().setRemoteAckDefault(!needsLocalAcknowledgements());
+    }
+
+    /** Returns whether the scenarios need records that are acknowledged before the bucket has them. */
+    boolean needsLocalAcknowledgements() {
+        return false;
     }
 
     int getBrokerCount() {

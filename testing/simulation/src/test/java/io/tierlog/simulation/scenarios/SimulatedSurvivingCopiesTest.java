@@ -23,6 +23,11 @@ class SimulatedSurvivingCopiesTest extends SimulatedScenarioFixture {
     private SurvivalCheck survivalCheck;
 
     @Override
+    boolean needsLocalAcknowledgements() {
+        return true;
+    }
+
+    @Override
     int getBrokerCount() {
         return 6;
     }

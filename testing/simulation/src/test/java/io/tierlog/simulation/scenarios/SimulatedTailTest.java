@@ -36,6 +36,11 @@ import org.junit.jupiter.api.RepetitionInfo;
 class SimulatedTailTest extends SimulatedScenarioFixture {
     private static final Duration RECOVERY_POINT = Duration.ofSeconds(2);
 
+    @Override
+    boolean needsLocalAcknowledgements() {
+        return true;
+    }
+
     @RepeatedTest(SEED_COUNT)
     void losesAtMostTwoSecondsWithEveryDisk(RepetitionInfo repetition) {
         startCluster();

@@ -20,6 +20,11 @@ class SimulatedTieringScenariosTest extends SimulatedScenarioFixture {
     /** Longer than the grace period and the first sweeps of an aborted key. */
     private static final Duration CLEANUP_DURATION = Duration.ofMinutes(3);
 
+    @Override
+    boolean needsLocalAcknowledgements() {
+        return true;
+    }
+
     /** In even seeds the leader crashes before it learns the outcome; in odd ones it reconnects. */
     @RepeatedTest(SEED_COUNT)
     void resolvesAnUnknownCommitThatWasApplied() {

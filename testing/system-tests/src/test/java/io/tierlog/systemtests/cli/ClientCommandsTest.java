@@ -24,7 +24,7 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 /** The commands that connect to a running cluster. */
 class ClientCommandsTest {
     @RegisterExtension
-    static final TestCluster CLUSTER = new TestCluster();
+    static final TestCluster CLUSTER = new TestCluster().useLocalAcknowledgements();
 
     private static TestClients clients;
 

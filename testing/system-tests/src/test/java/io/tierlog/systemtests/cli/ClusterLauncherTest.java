@@ -32,7 +32,7 @@ class ClusterLauncherTest {
     private static final List<String> VALUES = List.of("first", "second", "third");
 
     @RegisterExtension
-    final TestCluster cluster = new TestCluster();
+    final TestCluster cluster = new TestCluster().useLocalAcknowledgements();
 
     @Test
     void startsNodesWithSavedSettingsAndFlushesOnFullStop() throws Exception {

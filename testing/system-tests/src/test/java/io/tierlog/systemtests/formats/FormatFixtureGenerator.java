@@ -37,7 +37,8 @@ class FormatFixtureGenerator {
     private static final int RECORDS_PER_SEGMENT = 5;
 
     @RegisterExtension
-    final TestCluster cluster = new TestCluster().setBrokerCount(1).setControllerCount(1);
+    final TestCluster cluster =
+            new TestCluster().useLocalAcknowledgements().setBrokerCount(1).setControllerCount(1);
 
     private TestClients clients;
 

@@ -37,7 +37,7 @@ class CoordinatorFailureTest {
     private static final List<Protocol> PROTOCOLS = List.of(Protocol.EAGER, Protocol.COOPERATIVE, Protocol.UNIFORM);
 
     @RegisterExtension
-    final TestCluster cluster = new TestCluster().setControllerCount(1);
+    final TestCluster cluster = new TestCluster().useLocalAcknowledgements().setControllerCount(1);
 
     private final Map<String, History> histories = new TreeMap<>();
     private final AtomicBoolean producing = new AtomicBoolean(true);

@@ -35,7 +35,7 @@ class OffsetDurabilityTest {
     private static final OffsetAndMetadata SECOND_OFFSET = new OffsetAndMetadata(42, Optional.of(3), "February");
 
     @RegisterExtension
-    final TestCluster cluster = new TestCluster().setControllerCount(1);
+    final TestCluster cluster = new TestCluster().useLocalAcknowledgements().setControllerCount(1);
 
     private TestClients clients;
     private NodeName[] brokers;

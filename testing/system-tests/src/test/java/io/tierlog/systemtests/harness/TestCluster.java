@@ -119,6 +119,11 @@ public final class TestCluster implements BeforeAllCallback, BeforeEachCallback,
         return this;
     }
 
+    /** Sets {@code default.remote.ack.enable=false}, for a test that needs records which the bucket lacks, or writes without the store. */
+    public TestCluster useLocalAcknowledgements() {
+        return setNodeSetting("default.remote.ack.enable", "false");
+    }
+
     /** Sets an environment variable, such as those of {@link JvmOptions}, for the nodes that start later. */
     public TestCluster setEnvironmentVariable(String name, String value) {
         environment.put(name, value);

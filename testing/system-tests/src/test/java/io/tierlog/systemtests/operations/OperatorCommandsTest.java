@@ -30,7 +30,8 @@ class OperatorCommandsTest {
     private static final TopicPartition PARTITION = new TopicPartition("events", 0);
 
     @RegisterExtension
-    final TestCluster cluster = new TestCluster().setControllerCount(1).setNodeSetting("deletion.delay.ms", "0");
+    final TestCluster cluster =
+            new TestCluster().useLocalAcknowledgements().setControllerCount(1).setNodeSetting("deletion.delay.ms", "0");
 
     @Test
     void statusAndMetricsFollowAStoreOutageAndTheLossOfBrokers() throws Exception {

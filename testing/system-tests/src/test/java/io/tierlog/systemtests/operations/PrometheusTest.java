@@ -46,7 +46,7 @@ class PrometheusTest {
     private static final String TLS_METRIC = "tierlog_tls_certificate_expiry_timestamp_seconds";
 
     @RegisterExtension
-    final TestCluster cluster = new TestCluster().setControllerCount(1);
+    final TestCluster cluster = new TestCluster().useLocalAcknowledgements().setControllerCount(1);
 
     @Test
     void promtoolAcceptsTheMetricsAndTheRules() throws Exception {

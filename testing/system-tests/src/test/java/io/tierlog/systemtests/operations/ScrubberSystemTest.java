@@ -28,7 +28,10 @@ class ScrubberSystemTest {
     private static final TopicPartition PARTITION = new TopicPartition("events", 0);
 
     @RegisterExtension
-    final TestCluster cluster = new TestCluster().setControllerCount(1).setNodeSetting("scrub.interval.ms", "1000");
+    final TestCluster cluster = new TestCluster()
+            .useLocalAcknowledgements()
+            .setControllerCount(1)
+            .setNodeSetting("scrub.interval.ms", "1000");
 
     @Test
     void repairsObjectsFromLocalCopiesAndThenOnlyReportsDamage() throws Exception {

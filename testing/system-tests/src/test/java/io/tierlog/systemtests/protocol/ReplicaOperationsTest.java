@@ -50,7 +50,7 @@ class ReplicaOperationsTest {
             IntStream.range(0, 100).mapToObj(index -> "event-" + index).toList();
 
     @RegisterExtension
-    final TestCluster cluster = new TestCluster().setControllerCount(1);
+    final TestCluster cluster = new TestCluster().useLocalAcknowledgements().setControllerCount(1);
 
     @Test
     void movesReplicasAndCancelsAMove() throws Exception {

@@ -25,7 +25,7 @@ class DamagedObjectRestoreTest {
     private static final TopicPartition PARTITION = new TopicPartition("events", 0);
 
     @RegisterExtension
-    final TestCluster cluster = new TestCluster().setControllerCount(1);
+    final TestCluster cluster = new TestCluster().useLocalAcknowledgements().setControllerCount(1);
 
     private final List<String> values = RecoveryData.createValues(0, 1000);
     private TestClients clients;

@@ -29,7 +29,7 @@ abstract class DiskSwapFixture {
     static final TopicPartition PARTITION = new TopicPartition("events", 0);
 
     @RegisterExtension
-    final TestCluster cluster = new TestCluster().setControllerCount(1);
+    final TestCluster cluster = new TestCluster().useLocalAcknowledgements().setControllerCount(1);
 
     final List<String> expectedValues = new ArrayList<>();
     TestClients clients;

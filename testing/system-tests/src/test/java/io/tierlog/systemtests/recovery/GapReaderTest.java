@@ -25,7 +25,8 @@ class GapReaderTest {
     private static final List<String> VALUES = List.of("first", "second");
 
     @RegisterExtension
-    static final TestCluster CLUSTER = new TestCluster().setControllerCount(1);
+    static final TestCluster CLUSTER =
+            new TestCluster().useLocalAcknowledgements().setControllerCount(1);
 
     private static TestClients clients;
 

@@ -22,7 +22,8 @@ class OffsetReservationTest {
     private static final TopicPartition PARTITION = new TopicPartition("events", 0);
 
     @RegisterExtension
-    final TestCluster cluster = new TestCluster().setBrokerCount(1).setControllerCount(1);
+    final TestCluster cluster =
+            new TestCluster().useLocalAcknowledgements().setBrokerCount(1).setControllerCount(1);
 
     @Test
     void writesBeyondTheFirstReservationAndRecoversAboveThem() throws Exception {

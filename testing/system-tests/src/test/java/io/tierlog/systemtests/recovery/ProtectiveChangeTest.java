@@ -22,7 +22,8 @@ class ProtectiveChangeTest {
             "user delete --user=former");
 
     @RegisterExtension
-    final TestCluster cluster = new TestCluster().setControllerCount(1).setBrokerCount(1);
+    final TestCluster cluster =
+            new TestCluster().useLocalAcknowledgements().setControllerCount(1).setBrokerCount(1);
 
     @BeforeEach
     void startCluster() throws Exception {

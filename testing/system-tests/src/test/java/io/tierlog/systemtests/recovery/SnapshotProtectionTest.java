@@ -23,7 +23,7 @@ class SnapshotProtectionTest {
     private static final NodeName CONTROLLER = NodeName.nameController(1);
 
     @RegisterExtension
-    final TestCluster cluster = new TestCluster().setControllerCount(1);
+    final TestCluster cluster = new TestCluster().useLocalAcknowledgements().setControllerCount(1);
 
     private final List<String> values = RecoveryData.createValues(0, 200);
 

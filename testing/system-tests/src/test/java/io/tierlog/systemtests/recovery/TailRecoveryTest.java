@@ -35,7 +35,7 @@ class TailRecoveryTest {
     private record Acknowledgement(long offset, long timeNanos) {}
 
     @RegisterExtension
-    final TestCluster cluster = new TestCluster().setControllerCount(1);
+    final TestCluster cluster = new TestCluster().useLocalAcknowledgements().setControllerCount(1);
 
     private final Map<String, Acknowledgement> acknowledgements = new ConcurrentHashMap<>();
     private TestClients clients;
