@@ -1,5 +1,7 @@
 package io.tierlog.simulation.client;
 
+import io.tierlog.metadata.Topic;
+import java.util.function.LongUnaryOperator;
 import io.tierlog.common.OffsetRange;
 import io.tierlog.common.PartitionId;
 import io.tierlog.metadata.CompactionConfig;
@@ -241,12 +243,11 @@ public final class InvariantChecker {
                 .toList();
         if (!lostRanges.isEmpty()) {
             LOG.info("partition={} has gaps={}", partitionId, lostRanges);
-            survivalCheck.checkGaps(
-                    partitionId,
-                    lostRanges,
-                    checkedImage.getCommittedLog(partitionId).endOffset());
+            long committedEndOffset = checkedImage.getCommittedLog(partitionId).endOffset();
+            survivalCheck.checkGaps(partitionId, lostRanges, committedEndOffset);
             lostRanges.forEach(gap -> tailCheck.checkGap(partitionId, gap));
-            lostRanges.forEach(observation.history::addGap);
+            long observableEndOffset = hasRemoteAck(observation) ? committedEndOffset : Long.MAX_VALUE;
+            lostRanges.forEach(gap -> observation.history.addGap(gap, observableEndOffset));
         }
         newGaps.forEach(observation.commits::addGap);
     }
@@ -256,6 +257,12 @@ public final class InvariantChecker {
         return gap.endOffset() <= Math.min(remoteLog.getObsoleteEndOffset(), observation.commits.getEndOffset())
                 && gap.endOffset()
                         <= Math.max(remoteLog.getRetainedStartOffset(), observation.history.getDeletableEndOffset());
+    }
+
+    private boolean hasRemoteAck(Observation observation) {
+        UUID topicId = observation.history.getPartitionId().topicId();
+        return getConfig(observation).remoteAckEnabled()
+                && !topicId.equals(cluster.getImage().topicIdsByName().get(Topic.OFFSETS_TOPIC_NAME));
     }
 
     private TopicConfig getConfig(Observation observation) {
@@ -296,7 +303,7 @@ public final class InvariantChecker {
                 if (broker.findReadyBroker() != null
                         && partition.state().replicas().contains(brokerId)
                         && log.getStartOffset() > partition.remoteLog().endOffset()
-                        && log.getStartOffset() > findEvictableEndOffset(observation.commits, partition.remoteLog())
+                        && log.getStartOffset() > findEvictableEndOffset(observation, partition.remoteLog())
                         && partition.remoteLog().detachedSegments().stream().allMatch(RemoteSegment::hasFooter)) {
                     observation.history.checkCondition(
                             false,
@@ -405,12 +412,18 @@ public final class InvariantChecker {
                 remoteLog.endOffset());
     }
 
-    /** Returns the first offset from the remote end offset on that is neither obsolete nor in a detached segment. */
-    private static long findEvictableEndOffset(CommitHistory commits, RemoteLog remoteLog) {
-        long offset = commits.skipObsoleteOffsets(remoteLog.endOffset());
+    /**
+     * Returns the first offset from the remote end offset on that is neither obsolete nor in a detached segment. Without
+     * {@code remote.ack.enable}, as in the offsets topic, that includes what only the metadata before a restore made obsolete.
+     */
+    private long findEvictableEndOffset(Observation observation, RemoteLog remoteLog) {
+        LongUnaryOperator skipObsoleteOffsets = hasRemoteAck(observation)
+                ? offset -> remoteLog.skipGaps(Math.max(offset, remoteLog.getObsoleteEndOffset()))
+                : observation.commits::skipObsoleteOffsets;
+        long offset = skipObsoleteOffsets.applyAsLong(remoteLog.endOffset());
         for (RemoteSegment segment : remoteLog.detachedSegments()) {
             if (segment.startOffset() <= offset && offset < segment.endOffset()) {
-                offset = commits.skipObsoleteOffsets(segment.endOffset());
+                offset = skipObsoleteOffsets.applyAsLong(segment.endOffset());
             }
         }
         return offset;

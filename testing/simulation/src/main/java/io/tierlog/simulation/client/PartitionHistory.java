@@ -20,6 +20,7 @@ public final class PartitionHistory {
     private final Map<Long, Long> offsetsByRecordId = new HashMap<>();
     private final NavigableMap<Long, Long> lostRecordIdsByOffset = new TreeMap<>();
     private final List<OffsetRange> gaps = new ArrayList<>();
+    private final List<OffsetRange> unobservableRanges = new ArrayList<>();
     private final List<OffsetRange> undeletedRanges = new ArrayList<>();
     private final NavigableMap<Integer, Long> consumedEndOffsetsByEpoch = new TreeMap<>();
     private long nextRecordId;
@@ -53,7 +54,11 @@ public final class PartitionHistory {
     /** Records that an {@code acks=all} response or a fetch has shown {@code recordId} at {@code offset}. */
     public void observeRecord(long offset, long recordId) {
         if (gaps.stream().anyMatch(gap -> gap.containsOffset(offset))) {
-            // Replicas that the recovery could not reach still serve and commit records there.
+            // Replicas that the recovery could not reach still serve records there.
+            checkCondition(
+                    unobservableRanges.stream().noneMatch(range -> range.containsOffset(offset)),
+                    "A client got offset=%d inside a gap, above the committed offset in the metadata",
+                    offset);
             long knownRecordId = lostRecordIdsByOffset.computeIfAbsent(offset, _ -> recordId);
             checkCondition(
                     knownRecordId == recordId, "The lost offset=%d was reused for recordId=%d", offset, recordId);
@@ -107,10 +112,18 @@ public final class PartitionHistory {
         lostRecords.clear();
     }
 
-    /** Removes the records that {@code partition recover} has skipped. */
-    public void addGap(OffsetRange gap) {
+    /** Removes the records that {@code partition recover} has skipped. No client may get or have got one from {@code observableEndOffset} on. */
+    public void addGap(OffsetRange gap, long observableEndOffset) {
         gaps.add(gap);
+        unobservableRanges.add(
+                new OffsetRange(Math.clamp(observableEndOffset, gap.startOffset(), gap.endOffset()), gap.endOffset()));
         removeRecords(recordIdsByOffset.subMap(gap.startOffset(), gap.endOffset()));
+        OffsetRange observed = getObservedOffsets(gap);
+        checkCondition(
+                observed.endOffset() <= Math.max(gap.startOffset(), observableEndOffset),
+                "Clients got offsets=%s inside a gap, above committedEndOffset=%d in the metadata",
+                observed,
+                observableEndOffset);
         discontinuityCount++;
     }
 

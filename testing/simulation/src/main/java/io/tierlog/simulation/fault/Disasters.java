@@ -34,7 +34,7 @@ import org.slf4j.LoggerFactory;
 public final class Disasters {
     private static final Logger LOG = LoggerFactory.getLogger(Disasters.class);
 
-    /** If every disk is rolled back, the loss of a record that was committed less long ago may go unnoticed. */
+    /** Without {@code remote.ack.enable}, if every disk is rolled back, the loss of a record that was committed less long ago may go unnoticed. */
     private static final Duration UNNOTICED_LOSS_LIMIT = Duration.ofSeconds(1);
 
     private final SimulatedCluster cluster;
