@@ -18,5 +18,5 @@ group's state, and failed too: a cooperative consumer starts its second round wh
 **Cost.** Such a commit takes one to two PUTs longer, and starts a PUT even if it repeats the previous offsets. In an outage, an application that waits for each commit stops until the store returns or its own timeout ends.
 A commit delays the later responses on its connection, in the first 5 s of an outage by up to that time; [the first version also delayed the requests](bug-asynchronous-commits-queue.md).
 
-**What remains.** By its code, librdkafka repeats a failed asynchronous commit, which could replace a later one just as an outage ends; that was not shown. OffsetDelete and DeleteGroups do not wait for the bucket. A classic Java consumer with automatic commits that changes its subscription during an outage rejoins only after `max.poll.interval.ms`.
+**What remains.** By its code, librdkafka repeats a failed asynchronous commit, which could replace a later one just as an outage ends; that was not shown. Deletions have [their own fix](bug-group-deletion-less-durable.md). A classic Java consumer with automatic commits that changes its subscription during an outage rejoins only after `max.poll.interval.ms`.
 One that closes spends its timeout on the last commit; in the test, partitions then had no new owner after 25 s, unless the member had unsubscribed first.

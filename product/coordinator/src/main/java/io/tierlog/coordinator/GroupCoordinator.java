@@ -173,8 +173,7 @@ public final class GroupCoordinator {
 
     public CompletableFuture<List<OffsetDeleteResponseTopic>> deleteOffsets(
             String groupId, List<OffsetDeleteRequestTopic> topics, CommitSender sender) {
-        return submitRequest(
-                groupId, GroupOperation.createWrite(groups -> groups.offsets().deleteOffsets(groupId, topics, sender)));
+        return submitDeletion(groupId, offsets -> offsets.deleteOffsets(groupId, topics, sender));
     }
 
     public CompletableFuture<DescribeGroupsResponseData.DescribedGroup> describeGroup(String groupId) {
@@ -189,8 +188,14 @@ public final class GroupCoordinator {
     }
 
     public CompletableFuture<String> deleteGroup(String groupId, CommitSender sender) {
+        return submitDeletion(groupId, offsets -> offsets.deleteGroup(groupId, sender));
+    }
+
+    private <T> CompletableFuture<T> submitDeletion(String groupId, Function<OffsetRequests, T> deletion) {
         return submitRequest(
-                groupId, GroupOperation.createWrite(groups -> groups.offsets().deleteGroup(groupId, sender)));
+                groupId,
+                GroupOperation.createDeferred(groups ->
+                        groups.offsets().deleteDurably(groupId, groups.log(), () -> deletion.apply(groups.offsets()))));
     }
 
     /** Lists the groups of the partitions that this broker leads. It fails with a retriable error rather than omit any. */

@@ -81,14 +81,36 @@ public final class OffsetRequests {
             return CompletableFuture.completedFuture(response);
         }
         uploadListener.run();
-        return log.awaitCommit(true).handle((_, failure) -> {
-            if (failure != null) {
-                throw new RequestException(
-                        selectUploadError(request),
-                        "The commit of groupId=%s has not reached the object store: %s"
-                                .formatted(request.groupId(), failure.getMessage()));
+        return awaitUpload(request.groupId(), log, () -> selectUploadError(request))
+                .thenApply(_ -> response);
+    }
+
+    /**
+     * Runs {@code deletion}, and waits for the bucket if any topic has {@code remote.ack.enable}: a repeated deletion no longer finds
+     * the offsets that the first attempt has removed. GROUP_ID_NOT_FOUND waits too, because it confirms such an attempt.
+     */
+    public <T> CompletableFuture<T> deleteDurably(String groupId, StateLog log, Supplier<T> deletion) {
+        CompletableFuture<T> result = new CompletableFuture<>();
+        try {
+            result.complete(deletion.get());
+        } catch (RequestException refusal) {
+            if (refusal.getError() != Errors.GROUP_ID_NOT_FOUND) {
+                throw refusal;
             }
-            return response;
+            result.completeExceptionally(refusal);
+        }
+        return imageSupplier.get().hasRemoteAckTopic()
+                ? awaitUpload(groupId, log, () -> Errors.COORDINATOR_LOAD_IN_PROGRESS)
+                        .thenCompose(_ -> result)
+                : result;
+    }
+
+    private static CompletableFuture<Void> awaitUpload(String groupId, StateLog log, Supplier<Errors> errorSelector) {
+        return log.awaitCommit(true).exceptionally(failure -> {
+            throw new RequestException(
+                    errorSelector.get(),
+                    "The offsets of groupId=%s have not reached the object store: %s"
+                            .formatted(groupId, failure.getMessage()));
         });
     }
 

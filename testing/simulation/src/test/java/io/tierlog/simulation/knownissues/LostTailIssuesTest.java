@@ -1,5 +1,12 @@
 package io.tierlog.simulation.knownissues;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.apache.kafka.common.message.OffsetDeleteRequestData.OffsetDeleteRequestPartition;
+import org.apache.kafka.common.message.OffsetDeleteRequestData.OffsetDeleteRequestTopic;
+import org.apache.kafka.common.protocol.Errors;
+import io.tierlog.coordinator.state.CommitSender;
+import io.tierlog.common.RequestException;
 import static io.tierlog.simulatedio.ExpectedFailures.assertPromise;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -52,6 +59,42 @@ class LostTailIssuesTest extends KnownIssueFixture {
 
         long offset = fetchCommittedOffset("billing");
         assertThat(offset).isGreaterThanOrEqualTo(acknowledgedOffset);
+    }
+
+    /** A repeated DeleteGroups reports the deletion by GROUP_ID_NOT_FOUND. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void keepsADeletionOfOffsetsAsDurablyAsARecord(boolean deletesGroup) {
+        createOffsetsTopic();
+        createTopic("orders", FIRST_BROKERS, REMOTE_ACK);
+        assertThat(commitOffset("billing", 1)).isTrue();
+        store.setOutage(true);
+
+        assertThat(deleteOffsets("billing", deletesGroup)).isFalse();
+        store.clearFaults();
+        assertThat(deleteOffsets("billing", deletesGroup)).isTrue();
+        eraseBrokers(FIRST_BROKERS);
+        recoverPartitions();
+
+        assertThat(fetchCommittedOffset("billing")).isEqualTo(-1);
+    }
+
+    private boolean deleteOffsets(String groupId, boolean deletesGroup) {
+        CommitSender sender = new CommitSender("admin", null, Long.MAX_VALUE);
+        var topic = new OffsetDeleteRequestTopic()
+                .setName("orders")
+                .setPartitions(List.of(new OffsetDeleteRequestPartition()));
+        return callCoordinator(coordinator -> (deletesGroup
+                                ? coordinator.deleteGroup(groupId, sender)
+                                : coordinator.deleteOffsets(groupId, List.of(topic), sender))
+                        .handle((_, failure) -> {
+                            if (failure instanceof RequestException refusal
+                                    && refusal.getError() != Errors.GROUP_ID_NOT_FOUND) {
+                                throw refusal;
+                            }
+                            return true;
+                        }))
+                .isPresent();
     }
 
     @Test
