@@ -13,5 +13,5 @@ after 68 s, and most commits of the Java client failed.
 
 **Cost.** Up to 64 KiB of requests on a connection, outside the request budget.
 
-**What remains.** A connection answers at most 128 such commits per upload delay. A connection to a reader, which forwards its group requests, still answers one, and so does a commit that is large enough for the background thread.
+**What remains.** A connection answers at most 128 such commits per upload delay. Readers and large commits have [their own fix](bug-forwarded-and-large-commits-queue.md).
 The first version read the state of the connection on that thread, which failed such commits in `CoordinatorCapacityTest` and `HeapSharesTest`.

@@ -26,7 +26,7 @@ import org.apache.kafka.common.requests.RequestHeader;
 
 /**
  * Parses, handles and encodes expensive requests on an event loop that has no partitions and no connections. Queued frames,
- * parsed entries and unwritten responses are bounded. Only {@link #submitRequest} may be called from another thread.
+ * parsed entries and unwritten responses are bounded. Only {@link #submitRequest} is called on the shard of a connection.
  */
 final class BackgroundRequests {
     /** No further request starts while the running ones have this many entries. */
@@ -52,6 +52,7 @@ final class BackgroundRequests {
             ClientConnection connection,
             Permissions permissions,
             ByteBuffer frame,
+            Runnable appliedListener,
             CompletableFuture<Response> response) {}
 
     private final EventLoop loop;
@@ -81,7 +82,7 @@ final class BackgroundRequests {
             return CompletableFuture.failedFuture(new InvalidRequestException(
                     "The large requests that wait would exceed maxQueuedBytes=" + maxQueuedBytes));
         }
-        QueuedRequest request = new QueuedRequest(connection, permissions, frame, new CompletableFuture<>());
+        QueuedRequest request = new QueuedRequest(connection, permissions, frame, connection.createAppliedListener(), new CompletableFuture<>());
         loop.execute(() -> {
             queue.add(request);
             startRequests();
@@ -112,7 +113,7 @@ final class BackgroundRequests {
         AbstractRequest request = new LargeRequestReader(reader).readBody(header);
         Runnable releaseEntries = chargeEntries(Math.max(reader.getEntryCount(), MIN_CHARGED_ENTRY_COUNT));
         CompletableFuture<Response> response = queued.response();
-        RequestContext context = new RequestContext(header, queued.connection(), queued.permissions(), loop);
+        RequestContext context = new RequestContext(header, queued.connection(), queued.permissions(), loop, queued.appliedListener());
         loop.handleCompletion(
                 apiTable.handleRequest(context, request),
                 message -> {

@@ -101,7 +101,7 @@ final class RequestDispatcher implements RequestProcessor {
         }
         return RequestCosts.scansCluster(request, metadata.getImage())
                 ? submitRequest(scanningRequests, connection, permissions, buffer)
-                : createExchange(new RequestContext(header, connection, permissions, metadata.getEventLoop()), request);
+                : createExchange(new RequestContext(header, connection, permissions, metadata.getEventLoop(), connection.createAppliedListener()), request);
     }
 
     private Exchange submitRequest(

@@ -19,16 +19,18 @@ import org.jspecify.annotations.Nullable;
  *
  * @param clientConnection used only on its shard; null for a request that a reader has forwarded
  * @param connectionNanos when the client's connection was accepted, here or by a reader, on this node's monotonic clock
+ * @param appliedListener see {@link ClientConnection#createAppliedListener}
  */
 public record RequestContext(
         RequestHeader header,
         @Nullable ClientConnection clientConnection,
         @Nullable Permissions grantedPermissions,
         EventLoop loop,
-        long connectionNanos) {
+        long connectionNanos,
+        Runnable appliedListener) {
     public RequestContext(
-            RequestHeader header, ClientConnection connection, @Nullable Permissions permissions, EventLoop loop) {
-        this(header, connection, permissions, loop, connection.getAcceptNanos());
+            RequestHeader header, ClientConnection connection, @Nullable Permissions permissions, EventLoop loop, Runnable appliedListener) {
+        this(header, connection, permissions, loop, connection.getAcceptNanos(), appliedListener);
     }
 
     public ClientConnection connection() {

@@ -16,7 +16,8 @@ import org.apache.kafka.common.protocol.ApiKeys;
 
 /**
  * A group request that a reader has received from an authenticated client, on its way to the coordinator's replication port.
- * The response frame is {@code requestId} and the body of the Kafka response, which is empty if the broker has none.
+ * The response frame is {@code requestId} and the body of the Kafka response, which is empty if the broker has none. If a commit has taken
+ * effect and awaits the bucket, a frame with the bitwise complement of {@code requestId} precedes it.
  *
  * @param connectionOffsetNanos when the reader accepted the client's connection, relative to the start of its connection to the broker
  * @param request the Kafka request with its header

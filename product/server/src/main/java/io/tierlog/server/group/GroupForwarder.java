@@ -53,7 +53,8 @@ public final class GroupForwarder implements ApiHandler<AbstractRequest> {
     /** The heap of a pending request, which also bounds their number. */
     private static final int REQUEST_OVERHEAD_BYTES = 1024;
 
-    private record PendingRequest(ApiKeys apiKey, long sentNanos, int sizeBytes, CompletableFuture<byte[]> response) {}
+    private record PendingRequest(
+            ApiKeys apiKey, long sentNanos, int sizeBytes, Runnable appliedListener, CompletableFuture<byte[]> response) {}
 
     private final ShardMetadata metadata;
     private final Network network;
@@ -106,6 +107,7 @@ public final class GroupForwarder implements ApiHandler<AbstractRequest> {
                 request.apiKey(),
                 clock.getMonotonicNanos(),
                 frame.readableBytes() + REQUEST_OVERHEAD_BYTES,
+ context.appliedListener(),
                 new CompletableFuture<>());
         if (pendingBytes + pending.sizeBytes() > MAX_PENDING_BYTES) {
             throw new RequestException(
@@ -157,10 +159,16 @@ public final class GroupForwarder implements ApiHandler<AbstractRequest> {
 
         @Override
         public void onFrame(ByteBuf frame) {
-            PendingRequest pending =
-                    frame.readableBytes() < Long.BYTES ? null : pendingRequests.remove(frame.readLong());
+            if (frame.readableBytes() < Long.BYTES) {
+                onClosed();
+                return;
+            }
+            long requestId = frame.readLong();
+            PendingRequest pending = requestId < 0 ? pendingRequests.get(~requestId) : pendingRequests.remove(requestId);
             if (pending == null) {
                 onClosed();
+            } else if (requestId < 0) {
+                pending.appliedListener().run();
             } else if (frame.isReadable()) {
                 pendingBytes -= pending.sizeBytes();
                 pending.response().complete(ByteBufUtil.getBytes(frame));

@@ -56,11 +56,8 @@ public final class OffsetHandlers {
         OffsetCommitRequestData data = request.data();
         GroupCoordinator coordinator = access.accessGroup(context, data.groupId(), AclOperation.READ);
         CommitSender sender = GroupRequests.createSender(context);
-        Runnable uploadListener = context.clientConnection() == null
-                ? () -> {}
-                : context.connection().createAppliedListener();
         return context.closeIfAbandoned(commitAllowedTopics(
-                context, data, allowed -> coordinator.commitOffsets(allowed, sender, uploadListener)));
+                context, data, allowed -> coordinator.commitOffsets(allowed, sender, context.appliedListener())));
     }
 
     /** Answers TxnOffsetCommit. */

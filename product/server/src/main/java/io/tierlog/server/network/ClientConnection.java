@@ -45,10 +45,14 @@ public final class ClientConnection {
 
     private static final int READINESS_INTERVAL_MS = 10;
 
-    /** Bounds the group requests that run concurrently. They are not charged to the request budget. */
+    /** Bounds the group requests that run concurrently. */
     private static final int MAX_GROUP_REQUEST_COUNT = 128;
 
-    private static final int MAX_GROUP_REQUEST_BYTES = 64 << 10;
+    /** Above this sum of their frames, concurrent group requests are charged to the request budget. */
+    private static final int MAX_UNCHARGED_GROUP_REQUEST_BYTES = 64 << 10;
+
+    /** The heap of a parsed commit and its response, for each byte of its frame. */
+    private static final int GROUP_REQUEST_CHARGE_FACTOR = 4;
 
     private final Channel channel;
     private final InetSocketAddress remoteAddress;
@@ -69,7 +73,7 @@ public final class ClientConnection {
     private @Nullable ListenerShard migrationTarget;
     private @Nullable ShardState shardState;
     private State state = State.OPEN;
-    private int startedRequestCount;
+    private long startedRequestCount;
     private int lastFrameBytes;
     private boolean paced;
     private boolean flushScheduled;
@@ -207,18 +211,15 @@ public final class ClientConnection {
     }
 
     /**
-     * Returns a task, for any thread, which reports that the running request has taken effect and that only its response is delayed.
-     * The following commits and heartbeats can then start. For a large request, whose handler runs on another thread, it does nothing.
+     * Returns a task, for any thread, which reports that the request that is being parsed has taken effect and that only its response is
+     * delayed. The following commits and heartbeats can then start.
      */
     public Runnable createAppliedListener() {
-        if (!channel.eventLoop().inEventLoop()) {
-            return () -> {};
-        }
-        Exchange exchange = exchanges.getLast();
+        long requestNumber = startedRequestCount + 1;
         EventLoop loop = shard.getEventLoop();
         return () -> loop.execute(() -> {
-            if (!exchange.isComplete()) {
-                exchange.isApplied = true;
+            if (startedRequestCount == requestNumber && !exchanges.isEmpty()) {
+                exchanges.getLast().isApplied = true;
                 scheduleFlush();
             }
         });
@@ -410,8 +411,13 @@ public final class ClientConnection {
                 && (exchanges.getLast().isApplied || exchanges.getLast().isComplete())
                 && frames.isCommitOrHeartbeatFrame()
                 && exchanges.size() < MAX_GROUP_REQUEST_COUNT
-                && exchanges.stream().mapToLong(exchange -> exchange.frameBytes).sum() + frameBytes
-                        <= MAX_GROUP_REQUEST_BYTES;
+                && (!exceedsUnchargedBytes(frameBytes)
+                        || (hasRequestBudget() && memory.getInFlightBytes() < limits.maxRequestBytes()));
+    }
+
+    private boolean exceedsUnchargedBytes(int frameBytes) {
+        return exchanges.stream().mapToLong(exchange -> exchange.frameBytes).sum() + frameBytes
+                > MAX_UNCHARGED_GROUP_REQUEST_BYTES;
     }
 
     private boolean passesPacer(boolean isSlowProduce) {
@@ -442,8 +448,12 @@ public final class ClientConnection {
                 memory.chargeRequest(shard.getRequestBudget(), exchange);
             } else {
                 admission.cancelFrame();
+                if (!exchanges.isEmpty() && exceedsUnchargedBytes(frameBytes)) {
+                    exchange.chargedBytes = GROUP_REQUEST_CHARGE_FACTOR * frameBytes;
+                    memory.chargeRequest(shard.getRequestBudget(), exchange);
+                }
             }
-            startedRequestCount = Math.min(startedRequestCount + 1, SETUP_REQUEST_COUNT);
+            startedRequestCount++;
             shard.getMetrics().recordRequest(exchange, apiKey);
             shard.getMetrics().receivedBytes().add(frameBytes);
             exchanges.addLast(exchange);

@@ -1,5 +1,9 @@
 package io.tierlog.systemtests.group;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.util.stream.IntStream;
+import java.util.stream.Collectors;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -32,6 +36,7 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 class RemoteCommitTest {
     private static final String TOPIC = "invoices";
     private static final int COMMIT_COUNT = 100;
+    private static final Duration STORE_LATENCY = Duration.ofMillis(200);
     private static final List<Protocol> PROTOCOLS = List.of(Protocol.EAGER, Protocol.COOPERATIVE, Protocol.UNIFORM);
 
     @RegisterExtension
@@ -80,28 +85,37 @@ class RemoteCommitTest {
         }
     }
 
-    @Test
-    void sharesUploadsBetweenTheAsynchronousCommitsOfOneConsumer() throws Exception {
-        clients = cluster.start();
-        clients.createTopic(new NewTopic(TOPIC, 2, (short) 3).configs(Map.of("remote.ack.enable", "true")));
-        TopicPartition partition = new TopicPartition(TOPIC, 0);
-        try (var committer = clients.createConsumer(Map.of("group.id", "manual", "enable.auto.commit", false))) {
-            committer.commitSync(Map.of(partition, new OffsetAndMetadata(0)));
+    /** A commit of 1,100 partitions is handled on the background thread. */
+    @ParameterizedTest
+    @CsvSource({"0, 1", "1, 1", "0, 1100"})
+    void sharesUploadsBetweenTheAsynchronousCommitsOfOneConsumer(int readerCount, int partitionCount) throws Exception {
+        clients = cluster.setReaderCount(readerCount).start();
+        clients.createTopic(
+                new NewTopic(TOPIC, partitionCount, (short) 1).configs(Map.of("remote.ack.enable", "true")));
+        Set<TopicPartition> partitions = IntStream.range(0, partitionCount)
+                .mapToObj(index -> new TopicPartition(TOPIC, index))
+                .collect(Collectors.toSet());
+        try (var committer = (readerCount == 0 ? clients : cluster.createReaderClients())
+                .createConsumer(Map.of("group.id", "manual", "enable.auto.commit", false))) {
+            committer.commitSync(createOffsets(partitions, 0));
+            cluster.getStoreFaults().setRules(FaultRule.addLatency(STORE_LATENCY));
             int previousObjectCount = cluster.listObjects("tail/").size();
             List<Exception> failures = new ArrayList<>();
 
             for (int offset = 1; offset < COMMIT_COUNT; offset++) {
-                committer.commitAsync(
-                        Map.of(partition, new OffsetAndMetadata(offset)), (_, failure) -> failures.add(failure));
+                committer.commitAsync(createOffsets(partitions, offset), (_, failure) -> failures.add(failure));
             }
-            committer.commitSync(Map.of(partition, new OffsetAndMetadata(COMMIT_COUNT)));
+            committer.commitSync(createOffsets(partitions, COMMIT_COUNT));
 
             assertThat(failures).hasSize(COMMIT_COUNT - 1).containsOnlyNulls();
-            assertThat(committer.committed(Set.of(partition)).get(partition).offset())
-                    .isEqualTo(COMMIT_COUNT);
+            assertThat(committer.committed(partitions)).isEqualTo(createOffsets(partitions, COMMIT_COUNT));
             assertThat(cluster.listObjects("tail/").size() - previousObjectCount)
                     .isLessThan(COMMIT_COUNT / 2);
         }
+    }
+
+    private static Map<TopicPartition, OffsetAndMetadata> createOffsets(Set<TopicPartition> partitions, long offset) {
+        return partitions.stream().collect(Collectors.toMap(partition -> partition, _ -> new OffsetAndMetadata(offset)));
     }
 
     /** Applications and Kafka Streams expect that exception in a rebalance, and treat others as fatal. */
