@@ -20,5 +20,4 @@ the partition, and the commit lacked the earlier records. So a transaction that 
 
 **Cost.** Without the store, the abort comes up to 5 s after the timeout.
 
-**What remains.** If the setting is switched off during an outage, a transaction is aborted, and the setting returns (by a change, or by a restore) before the store has the abort, the loss of every disk can still revive it.
-Neither the abort nor the switch is in the bucket then. `commitsNoTransactionThatWasAbortedWhileTheSettingWasOff` shows it. The tester's script required the early abort in its set-up; a copy continues without it.
+**What remains.** A setting that is switched off and on again has [its own fix](bug-abort-lost-after-setting-returns.md). The tester's script required the early abort in its set-up; a copy continues without it.

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param minExpiryTimeMs the cluster time until which an undelete of the topic has suspended {@code retention.ms}, or 0. A
  *     deletion raises it to the time of the deletion
  * @param rename null unless the topic was undeleted under another name
+ * @param remoteAckSwitchOffCount how often {@code remote.ack.enable} has changed from true to false
  */
 public record Topic(
         UUID topicId,
@@ -25,7 +26,8 @@ public record Topic(
         @AddedField @Nullable PreviousRetention previousRetention,
         @AddedField List<Hold> holds,
         @AddedField long minExpiryTimeMs,
-        @AddedField @Nullable TopicRename rename) {
+        @AddedField @Nullable TopicRename rename,
+        @AddedField int remoteAckSwitchOffCount) {
     public static final long NOT_DELETED = 0;
     /** The topic that holds consumer groups and their committed offsets. */
     public static final String OFFSETS_TOPIC_NAME = "__consumer_offsets";
@@ -39,12 +41,12 @@ public record Topic(
 
     /** Creates a topic without a pending deletion and without holds. */
     public Topic(UUID topicId, String name, TopicConfig config, List<Partition> partitions) {
-        this(topicId, name, config, partitions, NOT_DELETED, null, List.of(), 0, null);
+        this(topicId, name, config, partitions, NOT_DELETED, null, List.of(), 0, null, 0);
     }
 
     public Topic withPartitions(List<Partition> newPartitions) {
         return new Topic(
-                topicId, name, config, newPartitions, purgeTimeMs, previousRetention, holds, minExpiryTimeMs, rename);
+                topicId, name, config, newPartitions, purgeTimeMs, previousRetention, holds, minExpiryTimeMs, rename, remoteAckSwitchOffCount);
     }
 
     Topic withSettings(String newName, TopicConfig newConfig) {
@@ -57,7 +59,7 @@ public record Topic(
                 previousRetention,
                 holds,
                 minExpiryTimeMs,
-                rename);
+                rename, remoteAckSwitchOffCount + (config.remoteAckEnabled() && !newConfig.remoteAckEnabled() ? 1 : 0));
     }
 
     Topic withVisibility(String newName, long newPurgeTimeMs) {
@@ -70,20 +72,20 @@ public record Topic(
                 previousRetention,
                 holds,
                 minExpiryTimeMs,
-                rename);
+                rename, remoteAckSwitchOffCount);
     }
 
     Topic withPreviousRetention(@Nullable PreviousRetention retention) {
-        return new Topic(topicId, name, config, partitions, purgeTimeMs, retention, holds, minExpiryTimeMs, rename);
+        return new Topic(topicId, name, config, partitions, purgeTimeMs, retention, holds, minExpiryTimeMs, rename, remoteAckSwitchOffCount);
     }
 
     Topic withHolds(List<Hold> newHolds) {
         return new Topic(
-                topicId, name, config, partitions, purgeTimeMs, previousRetention, newHolds, minExpiryTimeMs, rename);
+                topicId, name, config, partitions, purgeTimeMs, previousRetention, newHolds, minExpiryTimeMs, rename, remoteAckSwitchOffCount);
     }
 
     Topic withMinExpiryTimeMs(long timeMs) {
-        return new Topic(topicId, name, config, partitions, purgeTimeMs, previousRetention, holds, timeMs, rename);
+        return new Topic(topicId, name, config, partitions, purgeTimeMs, previousRetention, holds, timeMs, rename, remoteAckSwitchOffCount);
     }
 
     /** Returns {@link #minExpiryTimeMs} as it would be with {@code newConfig}: a lowered {@code retention.ms} applies at once. */
@@ -96,7 +98,7 @@ public record Topic(
 
     Topic withRename(TopicRename newRename) {
         return new Topic(
-                topicId, name, config, partitions, purgeTimeMs, previousRetention, holds, minExpiryTimeMs, newRename);
+                topicId, name, config, partitions, purgeTimeMs, previousRetention, holds, minExpiryTimeMs, newRename, remoteAckSwitchOffCount);
     }
 
     public int getRenameCount() {

@@ -108,12 +108,14 @@ public sealed interface GroupRecord {
      * @param lostEndOffset the end of its last lost tail when it was added
      * @param remoteAck whether it had {@code remote.ack.enable} then, so that all writes of the transaction to it wait for the bucket
      * @param firstWrite null until it has reported one
+     * @param switchOffCount its {@link io.tierlog.metadata.Topic#remoteAckSwitchOffCount} when it was added
      */
     record Participant(
             PartitionId partitionId,
             long lostEndOffset,
             @AddedField boolean remoteAck,
-            @AddedField @Nullable FirstWrite firstWrite) {}
+            @AddedField @Nullable FirstWrite firstWrite,
+ @AddedField int switchOffCount) {}
 
     /** {@code identifiedParticipants} are the pending ones that have a {@link Participant#firstWrite}. */
     record TransactionDecision(

@@ -1,5 +1,6 @@
 package io.tierlog.coordinator.participant;
 
+import java.util.HashMap;
 import io.tierlog.common.PartitionId;
 import io.tierlog.common.RequestException;
 import io.tierlog.common.io.EventLoop;
@@ -93,6 +94,10 @@ public final class TransactionParticipant {
     private final Supplier<MetadataImage> imageSupplier;
     private final TransactionRequest.Sender sender;
     private final Map<Long, Session> sessions = new LinkedHashMap<>();
+
+    /** The last marker of each producer id, until it is acknowledged. */
+    private final Map<Long, Outcome> unacknowledgedMarkers = new HashMap<>();
+
     private @Nullable Timer checkTimer;
 
     public TransactionParticipant(
@@ -261,8 +266,15 @@ public final class TransactionParticipant {
 
     /** Ending the session discards every response that was requested before the marker. */
     private CompletableFuture<?> appendMarker(Outcome outcome, Session session) {
-        CompletableFuture<?> acknowledgement = log.appendMarker(outcome);
-        sessions.remove(outcome.producer().producerId());
+        long producerId = outcome.producer().producerId();
+        // Otherwise each retry during a store outage would append another marker.
+        boolean isAppended = outcome.equals(unacknowledgedMarkers.get(producerId))
+                && log.findOpenTransaction(producerId) == null
+                && log.requiresUpload(outcome);
+        CompletableFuture<?> acknowledgement = isAppended ? log.awaitUpload() : log.appendMarker(outcome);
+        unacknowledgedMarkers.put(producerId, outcome);
+        var _ = acknowledgement.thenRun(() -> unacknowledgedMarkers.remove(producerId, outcome));
+        sessions.remove(producerId);
         takeWaiters(session).forEach(waiter -> waiter.retry().run());
         return acknowledgement;
     }

@@ -270,7 +270,8 @@ public final class TransactionCoordinator {
                             participant.partitionId(),
                             participant.lostEndOffset(),
                             participant.remoteAck(),
-                            firstWrite)),
+                            firstWrite,
+                            participant.switchOffCount())),
                     false);
         }
     }
@@ -571,7 +572,7 @@ public final class TransactionCoordinator {
                     Errors.UNKNOWN_TOPIC_OR_PARTITION, "partition=%s does not exist".formatted(partitionId));
         }
         return new GroupRecord.Participant(
-                partitionId, partition.remoteLog().findLostEndOffset(), hasRemoteAck(partitionId), null);
+                partitionId, partition.remoteLog().findLostEndOffset(), hasRemoteAck(partitionId), null, getSwitchOffCount(partitionId));
     }
 
     /** Returns the pending decisions, except those that await only deleted topics, which may never get a leader again. */
@@ -621,7 +622,18 @@ public final class TransactionCoordinator {
     /** Returns whether a participant may have applied a lost commit of the open transaction. */
     private boolean mayHaveLostCommit(TransactionalId id) {
         return findOwnLoss(id)
-                .includesAcknowledgedRecords(id.remoteAck && markers.hasRemoteAck(id.participants.keySet()));
+                .includesAcknowledgedRecords(id.remoteAck && markers.hasRemoteAck(id.participants.keySet()) && !hasSwitchOff(id));
+    }
+
+    /** Returns whether {@code remote.ack.enable} was switched off during the open transaction, which releases a decision that the bucket lacks. */
+    private boolean hasSwitchOff(TransactionalId id) {
+        return id.participants.values().stream()
+                .anyMatch(participant -> participant.switchOffCount() != getSwitchOffCount(participant.partitionId()));
+    }
+
+    private int getSwitchOffCount(PartitionId partitionId) {
+        Topic topic = host.getImage().getTopic(partitionId.topicId());
+        return topic == null ? 0 : topic.remoteAckSwitchOffCount();
     }
 
     /** A participant without {@code remote.ack.enable}, or with offsets, may have applied an abort that is lost. */

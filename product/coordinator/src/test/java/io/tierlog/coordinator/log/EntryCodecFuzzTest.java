@@ -27,7 +27,7 @@ class EntryCodecFuzzTest {
             new GroupRecord.MemberIdentity("member", "instance", "client", "/127.0.0.1");
     private static final ProducerIdentity PRODUCER = new ProducerIdentity(7, (short) 1);
     private static final List<GroupRecord.Participant> PARTICIPANTS =
-            List.of(new GroupRecord.Participant(PARTITION, 0, true, new FirstWrite(2, 40)));
+            List.of(new GroupRecord.Participant(PARTITION, 0, true, new FirstWrite(2, 40), 1));
     private static final List<GroupRecord> RECORDS = List.of(
             new GroupRecord.TransactionChanged(
                     "billing",

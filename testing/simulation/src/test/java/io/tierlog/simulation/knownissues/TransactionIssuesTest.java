@@ -1,6 +1,6 @@
 package io.tierlog.simulation.knownissues;
 
-import static io.tierlog.simulatedio.ExpectedFailures.assertPromise;
+import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tierlog.common.PartitionId;
@@ -300,8 +300,6 @@ class TransactionIssuesTest extends KnownIssueFixture {
     }
 
     @Test
-    @ExpectedFailure(
-            "An abort that was delivered while remote.ack.enable was off can be lost after the setting has returned")
     void commitsNoTransactionThatWasAbortedWhileTheSettingWasOff() {
         PartitionId orders = createTopic("orders", LAST_BROKERS, REMOTE_ACK);
         producer = transactions.startProducer(true, LONG_TIMEOUT);
@@ -315,8 +313,24 @@ class TransactionIssuesTest extends KnownIssueFixture {
         eraseBrokers(ALL_BROKERS);
         recoverPartitions();
 
-        boolean committed = commitTransaction(transaction);
-        assertPromise(() -> assertThat(committed).isFalse());
+        assertThat(commitTransaction(transaction)).isFalse();
+    }
+
+    @Test
+    void appendsOneMarkerWhileItsUploadFails() {
+        PartitionId orders = createTopic("orders", List.of(4), REMOTE_ACK);
+        producer = transactions.startProducer(true, LONG_TIMEOUT);
+        Transaction transaction = writeTransaction(orders);
+        disconnectFromStore(getNode(4));
+        simulation.await(producer.endTransaction(transaction, false));
+        runForSeconds(60);
+        store.clearFaults();
+
+        assertThat(commitTransaction(writeTransaction(orders))).isTrue();
+        assertThat(transactions.isVisible(transaction, orders)).isFalse();
+        assertThat(cluster.getBroker(4).findLog(orders).getEndOffset())
+                .as("two records and two markers")
+                .isEqualTo(4);
     }
 
     @Test
