@@ -10,7 +10,7 @@ Either each such election skips offsets, or no consumer gets a record before som
 
 **Fix.** Fetches on such a topic end at the witnessed offset: the higher of the end that the bucket has confirmed and the high watermark in the metadata log. Elections already compare logs with both.
 Either suffices, so consumers go on without a quorum and during a store outage. The leader passes the offset to its followers, and starts a PUT after each commit, also for `acks=1` and transaction markers.
-ListOffsets and the watermarks in responses are unchanged.
+The watermarks in responses are unchanged, and ListOffsets has [its own fix](bug-listed-offset-is-reused.md).
 
 **Rejected.** A gap up to the reservation after each restart of all replicas: a power loss would skip millions of offsets, and fence transactions, although nothing is lost.
 

@@ -198,6 +198,7 @@ final class Replica implements PartitionReplication.Listener {
                                 () -> {
                                     leader.offerWatermarks();
                                     served.notifyWatchers();
+                                    served.notifyMetadataListeners();
                                 }));
         served.setLeadership(leader);
         tiering.startLeading(leader.getLeaderEpoch());

@@ -1,5 +1,10 @@
 package io.tierlog.simulation.knownissues;
 
+import org.apache.kafka.common.record.internal.SimpleRecord;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.requests.ListOffsetsRequest;
+import java.util.concurrent.CompletableFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tierlog.common.PartitionId;
@@ -52,6 +57,25 @@ class WitnessedReadTest extends KnownIssueFixture {
         runForSeconds(3);
 
         assertThat(fetchFrom(brokerId, 0)).containsOnlyKeys(0L, 1L);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {ListOffsetsRequest.LATEST_TIMESTAMP, 1000})
+    void listsNoOffsetThatOnlyTheDisksHave(long timestamp) {
+        cluster.getControllers().getNodes().forEach(SimulatedNode::crash);
+        store.setOutage(true);
+        MemoryRecords batch = MemoryRecords.withRecords(Compression.NONE, new SimpleRecord(1000, new byte[1]));
+        simulation.await(sendBatch(cluster.connectToBroker(1), orders, batch, false));
+        runForSeconds(1);
+
+        CompletableFuture<Long> offset = cluster.connectToBroker(1)
+                .callBroker(service -> service.listOffset(orders, -1, timestamp, 30_000), Duration.ofSeconds(30))
+                .thenApply(listed -> listed.offset());
+        runForSeconds(2);
+        assertThat(offset).isNotDone();
+        store.clearFaults();
+
+        assertThat(simulation.await(offset)).isEqualTo(timestamp < 0 ? 2 : 1);
     }
 
     /** Writes with {@code acks=1}, so that no producer waits for the bucket. */
