@@ -10,4 +10,7 @@
 
 **Cost.** 8 bytes per local segment.
 
-**Remains.** A broker that started during the outage has not seen the page, and its search waits.
+**After a restart.** A broker that started during the outage had not seen the page. So a log also keeps the maximum timestamp of the segments that it has removed, in version 3 of the checkpoint.
+`findsTheTimestampOfALocalRecordAfterARestartDuringAStoreOutage` was an expected failure.
+
+**Remains.** A log that was rebuilt from the remote end, or that an earlier release has evicted from, does not know that maximum, so its search waits if it starts during the outage. A search for a record that only other replicas have on disk waits too.

@@ -37,6 +37,9 @@ public interface LocalLog {
     /** Returns the first local offset, which is a segment boundary, or the end offset if no segment is local. */
     long getStartOffset();
 
+    /** Returns an upper bound on the timestamps below {@link #getStartOffset}; {@link Long#MAX_VALUE} unless this log has had all those records. */
+    long getPrecedingMaxTimestamp();
+
     long getEndOffset();
 
     /** Returns the epoch of the last epoch marker, or {@link LogPosition#NO_EPOCH}. */

@@ -55,10 +55,8 @@ class UnreadablePageTest {
     }
 
     @Test
-    @ExpectedFailure("On a broker that started during a store outage, a seek by time to a local record waits")
     void findsTheTimestampOfALocalRecordAfterARestartDuringAStoreOutage() {
-        CompletableFuture<Boolean> isFound = searchDuringOutage(true);
-        ExpectedFailures.assertPromise(() -> assertThat(isFound).isCompletedWithValue(true));
+        assertThat(searchDuringOutage(true)).isCompletedWithValue(true);
     }
 
     /** Returns whether a search finds the first local record, whose page also lists evicted segments. */

@@ -24,7 +24,7 @@ import java.util.stream.Stream;
  * @param hasPlainFiles whether release 0.1.0 wrote it, so that the segments that its WAL creates have plain files
  */
 public record Checkpoint(long walPosition, long nextFileId, SortedMap<Integer, LogState> logs, boolean hasPlainFiles) {
-    private static final BlobFormat FORMAT = new BlobFormat("checkpoint", 0x544C4350, 2);
+    private static final BlobFormat FORMAT = new BlobFormat("checkpoint", 0x544C4350, 3);
 
     private static final String FILE_NAME = "checkpoint";
 

@@ -135,6 +135,11 @@ final class DiskLocalLog implements LocalLog, SegmentAccess.ReadableLog, LogOwne
     }
 
     @Override
+    public long getPrecedingMaxTimestamp() {
+        return state.getPrecedingMaxTimestamp();
+    }
+
+    @Override
     public long getEndOffset() {
         return state.getEndOffset();
     }

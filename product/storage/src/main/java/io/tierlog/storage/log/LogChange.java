@@ -49,7 +49,7 @@ sealed interface LogChange {
                 }
             }
             case Reset(LogPosition position, ProducerState producers) -> {
-                writePosition(output.writeByte(8), position);
+                writePosition(output.writeByte(10), position);
                 producers
                         .table()
                         .takeSnapshot(Long.MAX_VALUE, position.endOffset())
@@ -74,8 +74,9 @@ sealed interface LogChange {
             case 5 -> new Reset(readPosition(input), ProducerCodec.readState(input, 1));
             case 6 -> new DeleteSegments(input.readLong());
             case 7 -> new Delete();
-            case 8 -> new Reset(readPosition(input), ProducerCodec.readState(input, ProducerCodec.VERSION));
+            case 8 -> new Reset(readPosition(input), ProducerCodec.readState(input, 2));
             case 9 -> new HighWatermark(input.readLong());
+            case 10 -> new Reset(readPosition(input), ProducerCodec.readState(input, 3));
             default -> throw new CorruptDataException("A log change has an unknown type=" + type);
         };
     }

@@ -41,6 +41,7 @@ public final class LogState implements ShardProducers.TableOwner {
     private long highWatermark;
     private long sizeBytes;
     private long savedBytes;
+    private long precedingMaxTimestamp = Long.MIN_VALUE;
 
     /** The size of the segment that this process closed last, which estimates that of the next. It is not stored. */
     private long lastClosedBytes;
@@ -72,6 +73,7 @@ public final class LogState implements ShardProducers.TableOwner {
         if (version > 1) {
             state.transactions.readFrom(input);
         }
+        state.precedingMaxTimestamp = version > 2 ? input.readLong() : getTimestampBound(state.getStartOffset());
         state.producers = ProducerCodec.readTable(input, version);
         return state;
     }
@@ -101,6 +103,7 @@ public final class LogState implements ShardProducers.TableOwner {
                     .writeBoolean(segment.hasRemovedBatches());
         }
         transactions.writeTo(output);
+        output.writeLong(precedingMaxTimestamp);
         return producers.takeSnapshot(endOffset, highWatermark);
     }
 
@@ -164,6 +167,15 @@ public final class LogState implements ShardProducers.TableOwner {
 
     long getStartOffset() {
         return segments.isEmpty() ? endOffset : segments.getFirst().getStartOffset();
+    }
+
+    long getPrecedingMaxTimestamp() {
+        return precedingMaxTimestamp;
+    }
+
+    /** Returns the bound for the unknown records below {@code startOffset}. */
+    private static long getTimestampBound(long startOffset) {
+        return startOffset == 0 ? Long.MIN_VALUE : Long.MAX_VALUE;
     }
 
     @Nullable
@@ -269,6 +281,7 @@ public final class LogState implements ShardProducers.TableOwner {
     List<Segment> resetTo(LogPosition position, ProducerState producerState) {
         endOffset = position.endOffset();
         highWatermark = endOffset;
+        precedingMaxTimestamp = getTimestampBound(endOffset);
         producers = producerState.table();
         transactions.resetTo(producerState.openTransactions());
         setEpochs(
@@ -291,6 +304,7 @@ public final class LogState implements ShardProducers.TableOwner {
     /** Removes and returns the closed segments that end at or below {@code offset}. */
     List<Segment> removeSegmentsBelow(long offset) {
         List<Segment> removed = removeSegments(0, countClosedSegmentsBelow(offset));
+        removed.forEach(segment -> precedingMaxTimestamp = Math.max(precedingMaxTimestamp, segment.getMaxTimestamp()));
         long startOffset = getStartOffset();
         highWatermark = Math.max(highWatermark, startOffset);
         transactions.removeMarkersBelow(startOffset);

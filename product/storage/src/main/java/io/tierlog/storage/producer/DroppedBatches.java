@@ -9,17 +9,13 @@ record DroppedBatches(long highestProducerId, long maxTimestamp) {
     static final DroppedBatches NONE = new DroppedBatches(RecordBatches.NO_PRODUCER_ID, RecordBatches.NO_TIMESTAMP);
 
     /** The state of all producers is lost. */
-    static final DroppedBatches UNKNOWN = NONE.withProducer(Long.MAX_VALUE);
+    static final DroppedBatches UNKNOWN = new DroppedBatches(Long.MAX_VALUE, RecordBatches.NO_TIMESTAMP);
 
-    /** Snapshots store no timestamp, so each batch of a producer up to {@code highestProducerId} may be a retry. */
+    /** Before version 3, snapshots store no timestamp, so each batch of a producer up to {@code highestProducerId} may be a retry. */
     static DroppedBatches fromStoredId(long highestProducerId) {
         boolean hasDroppedProducers =
                 highestProducerId != NONE.highestProducerId && highestProducerId != UNKNOWN.highestProducerId;
         return new DroppedBatches(highestProducerId, hasDroppedProducers ? Long.MAX_VALUE : RecordBatches.NO_TIMESTAMP);
-    }
-
-    DroppedBatches withProducer(long producerId) {
-        return new DroppedBatches(Math.max(highestProducerId, producerId), maxTimestamp);
     }
 
     DroppedBatches mergeBounds(DroppedBatches other) {

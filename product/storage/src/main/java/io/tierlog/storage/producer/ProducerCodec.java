@@ -16,10 +16,10 @@ import java.util.stream.Stream;
 
 /**
  * The stored forms of producer state. Version 2 lists the batches in offset order, as variable-length differences from the
- * preceding batch. Version 1 lists fixed-size batches by producer; objects in the bucket keep it.
+ * preceding batch, and version 3 adds the highest timestamp of the dropped ones. Version 1 lists fixed-size batches by producer; objects in the bucket keep it.
  */
 public final class ProducerCodec {
-    public static final int VERSION = 2;
+    public static final int VERSION = 3;
 
     static final BlobFormat SNAPSHOT_FORMAT = new BlobFormat("producer snapshot", 0x544C5053, VERSION);
 
@@ -74,7 +74,7 @@ public final class ProducerCodec {
         if (version == 1) {
             return readVersion1Table(input);
         }
-        DroppedBatches dropped = DroppedBatches.fromStoredId(readVarlong(input));
+        DroppedBatches dropped = version == 2 ? DroppedBatches.fromStoredId(readVarlong(input)) : new DroppedBatches(readVarlong(input), readVarlong(input));
         long lastLogAppendTimeMs = readVarlong(input);
         List<AppendTimes.Range> ranges = new ArrayList<>();
         for (int count = Decoder.readCount(input, "rangeCount", 2); count > 0; count--) {
@@ -93,6 +93,7 @@ public final class ProducerCodec {
 
     static void writeTable(ByteBuf output, SnapshotHeader header, int batchCount, Stream<Batch> batches) {
         writeVarlong(output, header.dropped().highestProducerId());
+        writeVarlong(output, header.dropped().maxTimestamp());
         writeVarlong(output, header.lastLogAppendTimeMs());
         output.writeInt(header.appendTimes().size());
         for (AppendTimes.Range range : header.appendTimes()) {

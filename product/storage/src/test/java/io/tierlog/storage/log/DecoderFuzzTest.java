@@ -39,7 +39,7 @@ class DecoderFuzzTest {
     void decodesOrRefusesMutatedCheckpointsAndChanges() throws IOException {
         LogState state = createState();
         ByteBuf checkpoint = encodePayload(new Checkpoint(4096, 3, new TreeMap<>(Map.of(5, state))));
-        assertThat(encodePayload(Checkpoint.readFrom(checkpoint.copy(), 2, LOGS_DIRECTORY)))
+        assertThat(encodePayload(Checkpoint.readFrom(checkpoint.copy(), 3, LOGS_DIRECTORY)))
                 .isEqualTo(checkpoint);
         List<LogChange> changes = List.of(
                 new LogChange.Create(state.getPartitionId()),
@@ -54,7 +54,7 @@ class DecoderFuzzTest {
         Decoder.decodeAll("block index", blockIndex.copy(), new BlockIndex()::readFrom);
         FuzzRunner.runSeeds(20_000, seed -> {
             SplittableRandom random = new SplittableRandom(seed);
-            decodeMutation(checkpoint, random, input -> Checkpoint.readFrom(input, 2, LOGS_DIRECTORY));
+            decodeMutation(checkpoint, random, input -> Checkpoint.readFrom(input, 3, LOGS_DIRECTORY));
             decodeMutation(blockIndex, random, new BlockIndex()::readFrom);
             byte[] change = LogChange.encodeChange(0, changes.get(random.nextInt(changes.size())));
             decodeMutation(Unpooled.wrappedBuffer(change).skipBytes(Integer.BYTES), random, LogChange::readFrom);

@@ -253,8 +253,6 @@ class ProducerTableTest {
     }
 
     @Test
-    @ExpectedFailure(
-            "A snapshot has no timestamp of the dropped batches, so a later batch counts as a possible duplicate")
     void reportsNoLaterBatchAsAPossibleDuplicateAfterARestart() throws IOException {
         addProducers(producers, List.of(log), 50_000);
         log.table =
@@ -263,8 +261,12 @@ class ProducerTableTest {
         ByteBuf laterBatch = TestBatches.createBatch(Compression.NONE, 1, 1, 0, new byte[1], 1000);
         assertThat(producers.checkSequence(log, laterBatch, 0)).isNull();
 
-        assertPromise(() -> assertThat(environment.metrics().getValue("producer_possible_duplicates_total"))
-                .isZero());
+        assertThat(environment.metrics().getValue("producer_possible_duplicates_total"))
+                .isZero();
+
+        assertThat(checkSequence(2, 0, 0, 1)).isNull();
+        assertThat(environment.metrics().getValue("producer_possible_duplicates_total"))
+                .isOne();
     }
 
     @Test
