@@ -1,5 +1,6 @@
 package io.tierlog.metadata;
 
+import io.tierlog.common.format.AddedField;
 import io.tierlog.common.EpochStart;
 import io.tierlog.common.LogPosition;
 import java.util.ArrayList;
@@ -13,11 +14,18 @@ import java.util.List;
  *     commits nothing before its epoch is here, so a record that contradicts this list was never committed
  * @param commitEpoch the epoch of the leader that reported {@code endOffset}
  * @param endOffset a high watermark; it is a lower bound, since these reports are periodic
+ * @param backlogOffset the end of the records in the bucket at {@code backlogTimeMs}
+ * @param backlogTimeMs the cluster time at which the controller learned of a commit above {@code backlogOffset}, or 0
  */
-public record CommittedLog(List<EpochStart> epochs, int commitEpoch, long endOffset) {
+public record CommittedLog(List<EpochStart> epochs, int commitEpoch, long endOffset, @AddedField long backlogOffset, @AddedField long backlogTimeMs) {
     public static final CommittedLog EMPTY = new CommittedLog(List.of(), LogPosition.NO_EPOCH, 0);
 
     private static final int MAX_EPOCH_COUNT = 32;
+
+    /** Creates a leader's report, which has no backlog time. */
+    public CommittedLog(List<EpochStart> epochs, int commitEpoch, long endOffset) {
+        this(epochs, commitEpoch, endOffset, 0, 0);
+    }
 
     /** Describes a leader's log, without the epochs that are empty or end at or below {@code remoteEndOffset}. */
     public static CommittedLog fromMarkers(
@@ -54,12 +62,19 @@ public record CommittedLog(List<EpochStart> epochs, int commitEpoch, long endOff
                 .reduce(end.endOffset(), Math::min);
     }
 
-    /** Returns the later epochs and the later commit of both reports. */
+    /** Returns the later epochs and the later commit of both reports, with the backlog time of this one. */
     public CommittedLog mergeReport(CommittedLog other) {
         CommittedLog laterCommit = other.getEndPosition().compareTo(getEndPosition()) > 0 ? other : this;
         CommittedLog laterEpochs = other.getLastEpoch() == getLastEpoch()
                 ? laterCommit
                 : other.getLastEpoch() > getLastEpoch() ? other : this;
-        return new CommittedLog(laterEpochs.epochs, laterCommit.commitEpoch, laterCommit.endOffset);
+        return new CommittedLog(laterEpochs.epochs, laterCommit.commitEpoch, laterCommit.endOffset, backlogOffset, backlogTimeMs);
+    }
+
+    /** Dates the commits above {@code storedEndOffset} at {@code timeMs}, unless the first of them has a time. */
+    public CommittedLog markBacklog(long storedEndOffset, long timeMs) {
+        return endOffset <= storedEndOffset || (backlogTimeMs != 0 && backlogOffset >= storedEndOffset)
+                ? this
+                : new CommittedLog(epochs, commitEpoch, endOffset, storedEndOffset, timeMs);
     }
 }

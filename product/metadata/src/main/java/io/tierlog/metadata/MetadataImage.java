@@ -1,5 +1,6 @@
 package io.tierlog.metadata;
 
+import io.tierlog.common.LogPosition;
 import io.tierlog.common.OffsetRange;
 import io.tierlog.common.PartitionId;
 import io.tierlog.common.format.FeatureLevels;
@@ -198,6 +199,14 @@ public record MetadataImage(
     /** Returns whether any topic has {@code remote.ack.enable} at present. */
     public boolean hasRemoteAckTopic() {
         return topics.values().stream().anyMatch(topic -> topic.config().remoteAckEnabled());
+    }
+
+    /** Returns the offset below which this image shows every record of the partition to be in the bucket. */
+    public long findStoredEndOffset(PartitionId partitionId) {
+        Partition partition = getPartition(partitionId);
+        return Math.max(
+                partition == null ? 0 : partition.remoteLog().endOffset(),
+                tail.confirmedEnds().getOrDefault(partitionId, LogPosition.EMPTY).endOffset());
     }
 
     /** Returns whether a missing topic or partition cannot return. After a restore, a late broker may report it until deletion is enabled. */

@@ -1,5 +1,6 @@
 package io.tierlog.tiering.tail;
 
+import java.util.concurrent.TimeUnit;
 import io.tierlog.common.io.Clock;
 import io.tierlog.storage.LocalLog;
 import io.tierlog.tiering.pressure.BacklogAge;
@@ -36,10 +37,10 @@ public final class CommitAge {
         age.recordBacklog(storedEndOffset, log.getHighWatermark(), nowNanos);
     }
 
-    /** Returns the age of the oldest such commit, or 0. */
+    /** Returns the age of the oldest such commit, or 0. Only the metadata has the age of those from before this replica's start. */
     long computeAgeNanos() {
         long nowNanos = clock.getMonotonicNanos();
         age.recordBacklog(shard.findStoredEndOffset(log.getPartitionId()), log.getHighWatermark(), nowNanos);
-        return age.computeAgeNanos(nowNanos);
+        return Math.max(age.computeAgeNanos(nowNanos), TimeUnit.MILLISECONDS.toNanos(shard.computeBacklogAgeMs(log.getPartitionId())));
     }
 }

@@ -1,5 +1,6 @@
 package io.tierlog.tiering.tail;
 
+import io.tierlog.metadata.CommittedLog;
 import io.tierlog.common.LogPosition;
 import io.tierlog.common.PartitionId;
 import io.tierlog.common.io.EventLoop;
@@ -88,12 +89,16 @@ public final class ShardTail {
         return oldestCommitNanos;
     }
 
-    /** Returns the offset below which the metadata shows every record to be in the bucket. */
     long findStoredEndOffset(PartitionId partitionId) {
-        Partition partition = image.getPartition(partitionId);
-        return Math.max(
-                partition == null ? 0 : partition.remoteLog().endOffset(),
-                getConfirmedEnd(partitionId).endOffset());
+        return image.findStoredEndOffset(partitionId);
+    }
+
+    /** Returns how long the metadata has shown commits that are not in the bucket, or 0. */
+    long computeBacklogAgeMs(PartitionId partitionId) {
+        CommittedLog committed = image.getCommittedLog(partitionId);
+        return committed.backlogTimeMs() == 0 || committed.endOffset() <= findStoredEndOffset(partitionId)
+                ? 0
+                : image.clusterTimeMs() - committed.backlogTimeMs();
     }
 
     /** Returns the high watermark in the metadata log. */

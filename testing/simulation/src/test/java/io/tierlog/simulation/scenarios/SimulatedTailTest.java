@@ -697,7 +697,6 @@ class SimulatedTailTest extends SimulatedScenarioFixture {
     }
 
     @RepeatedTest(1)
-    @ExpectedFailure("A restarted replica dates the records that it has from its first commit")
     void keepsTheRecoveryPointAcrossARestartOfAllReplicas() {
         commitDuringAnOutage();
 
@@ -709,7 +708,7 @@ class SimulatedTailTest extends SimulatedScenarioFixture {
         simulation.runFor(Duration.ofSeconds(10));
 
         leader = cluster.getBroker(getState().leaderId());
-        ExpectedFailures.assertPromise(() -> assertThat(getRecoveryPoint()).isGreaterThan(Duration.ofSeconds(69)));
+        assertThat(getRecoveryPoint()).isBetween(Duration.ofSeconds(69), Duration.ofSeconds(100));
     }
 
     /** Leaves records that were committed 60 s ago and are not in the bucket, behind older ones that are. */
