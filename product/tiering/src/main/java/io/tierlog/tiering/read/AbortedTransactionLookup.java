@@ -1,5 +1,6 @@
 package io.tierlog.tiering.read;
 
+import java.util.function.BooleanSupplier;
 import io.netty.buffer.ByteBuf;
 import io.tierlog.common.OffsetRange;
 import io.tierlog.common.format.RecordBatches;
@@ -20,14 +21,17 @@ import java.util.stream.Stream;
  */
 final class AbortedTransactionLookup {
     private final ColdReads coldReads;
+    private final PeerFallback peerFallback;
     private final ReadInputs replica;
     private final RemoteChain chain;
     private final long startOffset;
     private final boolean remoteOnly;
     private final String clientKey;
+    private final BooleanSupplier isAbandoned;
 
     AbortedTransactionLookup(
-            ColdReads coldReads, ReadInputs replica, long startOffset, boolean remoteOnly, String clientKey) {
+            ColdReads coldReads, PeerFallback peerFallback, ReadInputs replica, long startOffset, boolean remoteOnly, String clientKey, BooleanSupplier isAbandoned) {
+ this.peerFallback = peerFallback; this.isAbandoned = isAbandoned;
         this.coldReads = coldReads;
         this.replica = replica;
         this.chain = replica.getChain();
@@ -59,8 +63,8 @@ final class AbortedTransactionLookup {
         List<AbortedTransaction> local = log.getTransactions().listAbortedTransactions(range);
         return localStartOffset <= startOffset
                 ? CompletableFuture.completedFuture(local)
-                : coldReads
-                        .findAbortedTransactions(chain, range, localStartOffset, clientKey)
+                : peerFallback.readWithFallback(() -> coldReads
+                        .findAbortedTransactions(chain, range, localStartOffset, clientKey), () -> peerFallback.findAbortedTransactions(chain, range, localStartOffset, isAbandoned))
                         .thenApply(remote ->
                                 Stream.concat(remote.stream(), local.stream()).toList());
     }

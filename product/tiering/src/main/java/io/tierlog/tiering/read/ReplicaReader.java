@@ -43,17 +43,15 @@ public final class ReplicaReader {
     private static final int MAX_UNRESERVED_BYTES = 2 << 20;
 
     private final RetryPolicy retryPolicy;
-    private final StoreHealth health;
     private final ColdReads coldReads;
-    private final PeerReader peers;
+    private final PeerFallback peerFallback;
     private final ReadInputs replica;
     private final Map<Long, CompletableFuture<?>> pendingReads = new LinkedHashMap<>();
     private long nextReadId;
 
     public ReplicaReader(
             RetryPolicy retryPolicy, StoreHealth health, ColdReads coldReads, PeerReader peers, ReadInputs replica) {
-        this.health = health;
-        this.peers = peers;
+        this.peerFallback = new PeerFallback(health, peers, replica);
         this.retryPolicy = retryPolicy;
         this.coldReads = coldReads;
         this.replica = replica;
@@ -127,11 +125,11 @@ public final class ReplicaReader {
                                                                     isAbandoned),
                                                             stable
                                                                     ? new AbortedTransactionLookup(
-                                                                            coldReads,
+                                                                            coldReads, peerFallback,
                                                                             replica,
                                                                             offset,
                                                                             remoteOnly,
-                                                                            clientKey)
+                                                                            clientKey, isAbandoned)
                                                                     : null,
                                                             permit))
                                     .whenComplete((_, error) -> {
@@ -235,36 +233,7 @@ public final class ReplicaReader {
                 : Math.min(limitOffset, log.getStartOffset());
         RemoteReadRequest read = new RemoteReadRequest(
                 replica.getChain(), offset, limitOffset, maxBytes, readAheadLimitOffset, clientKey, isAbandoned);
-        // A store that hangs fails each call only after its timeout, so the peers go first while it is failing.
-        StoreHealth.Failure failure = health.getLastFailure();
-        if (failure != null && failure.current()) {
-            return readFromPeers(read).exceptionallyCompose(_ -> coldReads.readRemoteBatches(read));
-        }
-        return coldReads
-                .readRemoteBatches(read)
-                .exceptionallyCompose(error -> Futures.startOn(replica.getEventLoop(), () -> readFromPeers(read))
-                        .exceptionallyCompose(_ -> CompletableFuture.failedFuture(error)));
-    }
-
-    /** An epoch and an offset identify a record, so the chain's epoch at the offset proves that a peer's batches are the committed ones. */
-    private CompletableFuture<ByteBuf> readFromPeers(RemoteReadRequest read) {
-        RemoteLog remoteLog = read.chain().remoteLog();
-        List<EpochStart> epochs = remoteLog.epochs();
-        int nextIndex = SortedLists.findFirstAbove(epochs, EpochStart::startOffset, read.offset());
-        if (nextIndex == 0
-                || isCompacted(remoteLog, read.offset())
-                || !isInChain(remoteLog, read.offset())
-                || read.isAbandoned().getAsBoolean()) {
-            return CompletableFuture.failedFuture(
-                    new CancellationException("The offset is not in the chain, or the read was abandoned"));
-        }
-        long epochEndOffset = nextIndex < epochs.size() ? epochs.get(nextIndex).startOffset() : remoteLog.endOffset();
-        return peers.readBatches(
-                replica.getPartitionId(),
-                epochs.get(nextIndex - 1).epoch(),
-                read.offset(),
-                Math.min(read.limitOffset(), epochEndOffset),
-                read.maxBytes());
+        return peerFallback.readWithFallback(() -> coldReads.readRemoteBatches(read), () -> peerFallback.readBatches(read.chain(), offset, limitOffset, maxBytes, isAbandoned));
     }
 
     /** A damaged file is still tried while it is the only copy, because most of its batches may be intact. */
@@ -278,11 +247,11 @@ public final class ReplicaReader {
     }
 
     /** A local copy of a compacted offset may hold a value whose tombstone is no longer in the chain. */
-    private static boolean isCompacted(RemoteLog remoteLog, long offset) {
+    static boolean isCompacted(RemoteLog remoteLog, long offset) {
         return offset < remoteLog.getCompaction().compactedEndOffset();
     }
 
-    private static boolean isInChain(RemoteLog remoteLog, long offset) {
+    static boolean isInChain(RemoteLog remoteLog, long offset) {
         return remoteLog.logStartOffset() <= offset && offset < remoteLog.endOffset();
     }
 

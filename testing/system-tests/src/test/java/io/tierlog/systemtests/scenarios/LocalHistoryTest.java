@@ -45,7 +45,6 @@ class LocalHistoryTest extends ScenarioFixture {
     }
 
     @Test
-    @ExpectedFailure("In a store outage, read_committed waits for records that other replicas have on disk")
     void rebuiltLeaderServesCommittedRecordsDuringAStoreOutage() throws Exception {
         startWithTopic(1, LONG_LOCAL_RETENTION);
         try (var producer = clients.createProducer(Map.of("transactional.id", "billing"))) {
@@ -74,10 +73,10 @@ class LocalHistoryTest extends ScenarioFixture {
         try (var consumer = clients.createConsumer(Map.of("isolation.level", "read_committed"))) {
             consumer.assign(List.of(PARTITION));
             consumer.seek(PARTITION, 0);
-            assertPromise(() -> Conditions.waitUntil("the consumer has the last record", Duration.ofSeconds(20), () -> {
+            Conditions.waitUntil("the consumer has the last record", () -> {
                 consumer.poll(Duration.ofMillis(200)).forEach(record -> values.add(record.value()));
                 return values.contains("last");
-            }));
+            });
         }
         assertThat(values).containsExactly("first", "last");
     }
