@@ -15,4 +15,4 @@ InitProducerId keeps the retriable error, with a note that other requests do not
 
 **Cost.** A client on an older connection reconnects once, which also repeats its other requests on that connection.
 
-**Remains.** KafkaJS keeps its connection after a timeout, so its delayed TxnOffsetCommit can join the next transaction. Only a new epoch per transaction (KIP-890) separates those.
+**Remains.** KafkaJS keeps its connection after a timeout, so its delayed TxnOffsetCommit needs [its own fix](bug-delayed-offsets-join-next-transaction.md).

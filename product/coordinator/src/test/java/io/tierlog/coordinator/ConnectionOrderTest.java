@@ -111,7 +111,6 @@ class ConnectionOrderTest {
 
     /** KafkaJS keeps its connection after a timeout, and aborts through the transaction coordinator's. */
     @Test
-    @ExpectedFailure("Before KIP-890, a delayed TxnOffsetCommit on a current connection joins the next transaction")
     void commitsNoOffsetOfAnAbortedTransaction() {
         broker.await(broker.commitOffset("billing", 10));
         broker.fixedConnectionNanos = broker.openConnection();
@@ -127,8 +126,22 @@ class ConnectionOrderTest {
         producer.endTransaction(true);
         broker.runFor(1000);
 
-        long offset = broker.await(broker.fetchOffset("billing"));
-        assertPromise(() -> assertThat(offset).isEqualTo(10));
+        assertThat(broker.await(broker.fetchOffset("billing"))).isEqualTo(10);
+    }
+
+    @Test
+    void acceptsTheRetryOfTheFirstOffsetAfterAnAbort() {
+        FakeProducer producer = new FakeProducer(broker, "writer");
+        producer.usesKip890 = false;
+        producer.addOffsetsPartition().stageOffset("billing", 5).endTransaction(false);
+        producer.addOffsetsPartition();
+
+        assertThat(broker.awaitRefusal(producer.sendOffset("billing", 0, 7)))
+                .isEqualTo(Errors.COORDINATOR_LOAD_IN_PROGRESS);
+        producer.stageOffset("billing", 7).endTransaction(true);
+        broker.runFor(1000);
+
+        assertThat(broker.await(broker.fetchOffset("billing"))).isEqualTo(7);
     }
 
     @Test

@@ -60,6 +60,7 @@ public final class StagedOffsets implements TransactionParticipant.Log {
     /** The sequence number of each staged offset, by producer id. */
     private final Map<String, Map<PartitionId, PMap<Long, Long>>> sequenceNumbersByGroup = new HashMap<>();
 
+    private final AbandonedCommits abandonedCommits = new AbandonedCommits();
     private long nextSequenceNumber = 1;
 
     public StagedOffsets(
@@ -186,6 +187,7 @@ public final class StagedOffsets implements TransactionParticipant.Log {
     @Override
     public CompletableFuture<?> appendMarker(Outcome outcome) {
         long producerId = outcome.producer().producerId();
+        abandonedCommits.recordOutcome(outcome);
         if (outcome.committed()) {
             listRecords(producerId).forEach(this::commitOffsets);
         }
@@ -208,6 +210,7 @@ public final class StagedOffsets implements TransactionParticipant.Log {
 
     /** Adds {@code offsets} to those that the open transaction of {@code producer} has for the group. */
     void stageOffsets(String groupId, ProducerIdentity producer, List<CommittedOffset> offsets) {
+        abandonedCommits.admitCommit(producer);
         budget.checkCapacity(
                 groupId,
                 StateBudget.Growth.OPEN_TRANSACTION,
