@@ -15,4 +15,4 @@ its next transaction committed. The documents said that both fence the producer.
 applications to call `abortTransaction()`, which initializes the producer again. Kafka's coordinator accepts that abort under KIP-890.
 Refusing it would turn a pause of such an application into a fatal error. The timeout still fences the epoch: no write or commit of the
 timed-out transaction is accepted, and the producer continues only after it has itself requested the abort.
-`TransactionEndTest.letsProducerContinueAfterTimeoutOnlyByAborting` checks that, and `docs/transactions.md` now says it.
+`TransactionEndTest.letsProducerContinueAfterTimeoutOnlyByAborting` checks that, and `docs/transactions.md` now says it. `fencesProducerAfterTimeout` is the opposite assertion, so no broker passes both.

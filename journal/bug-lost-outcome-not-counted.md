@@ -14,4 +14,5 @@ aborted, and `tierlog_transaction_outcomes_lost_total` stayed 0.
 **Cost.** The count can include a transaction that lost nothing.
 
 **What remains.** Without the setting, a transaction whose records in one partition are all inside the gap stays visible in the others. Nothing is aborted then, and no surviving record
-names that partition, so only the gap reports it.
+names that partition, so only the gap reports it. No count can be exact: the coordinator drops a transaction's partitions once their markers are confirmed, and after the loss of its own tail no surviving byte differs from those of a
+transaction that never wrote there. Keeping the partitions durably until the bucket has the markers is what the setting does.

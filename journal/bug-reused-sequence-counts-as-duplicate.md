@@ -19,3 +19,4 @@ The first version refused a true retry in simulator seed 61: compaction had exte
 **Cost.** None for a first attempt. A retry whose original is only in the store needs the store. A KafkaJS producer that has reused a sequence gets errors for that partition until it is replaced.
 
 **What remains.** If a deletion or a compaction has removed the original's records, only its highest timestamp is left to compare. Other records then still pass if they have the same one, or if the topic has `LogAppendTime`.
+No stored byte then differs from the case of a true retry. Refusing both would make librdkafka raise its epoch and store the deleted records again, and would fail every other client's retry.

@@ -160,24 +160,42 @@ class LostTailIssuesTest extends KnownIssueFixture {
     }
 
     @Test
-    @ExpectedFailure("Damage to the last WAL frame passes as a torn write, and its replica is elected alone")
+    @ExpectedFailure("Without remote.ack.enable, damage to the last WAL frame passes as a torn write, and its replica is elected alone")
     void reusesNoOffsetAfterDamageToTheLastWalFrame() throws IOException {
         PartitionId orders = createTopic("orders", FIRST_BROKERS, LOCAL_ACK);
         produceValue(orders, "first");
         runForSeconds(3);
         store.setOutage(true);
+        long offset = damageLastWalFrameAfterAWrite(orders);
+        recoverPartitions();
+
+        long nextOffset = produceValue(orders, "later");
+        assertPromise(() -> assertThat(nextOffset).isGreaterThan(offset));
+    }
+
+    @Test
+    void keepsARemotelyAcknowledgedRecordAfterDamageToTheLastWalFrame() throws IOException {
+        PartitionId orders = createTopic("orders", FIRST_BROKERS, REMOTE_ACK);
+        produceValue(orders, "first");
+        runForSeconds(3);
+        // A slower acknowledgement would follow the next frame, which stores the high watermark.
+        store.setLatency(Duration.ofMillis(1), Duration.ofMillis(1));
+        long offset = damageLastWalFrameAfterAWrite(orders);
+
+        assertThat(resumeWrites(orders)).containsEntry(offset, VALUE);
+    }
+
+    /** Returns the offset of the record in the damaged frame. */
+    private long damageLastWalFrameAfterAWrite(PartitionId partitionId) throws IOException {
         disconnectFromControllers(FIRST_BROKERS);
-        long offset = produceValue(orders, VALUE);
+        long offset = produceValue(partitionId, VALUE);
         killBrokers(FIRST_BROKERS);
         for (int brokerId : FIRST_BROKERS) {
             corruptValueInWal(getNode(brokerId).getDisk());
             simulation.getNetwork().resetConnections(getNode(brokerId));
         }
         simulation.getNetwork().healAll();
-        recoverPartitions();
-
-        long nextOffset = produceValue(orders, "later");
-        assertPromise(() -> assertThat(nextOffset).isGreaterThan(offset));
+        return offset;
     }
 
     @Test
