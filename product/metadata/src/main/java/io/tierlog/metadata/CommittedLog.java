@@ -1,8 +1,8 @@
 package io.tierlog.metadata;
 
-import io.tierlog.common.format.AddedField;
 import io.tierlog.common.EpochStart;
 import io.tierlog.common.LogPosition;
+import io.tierlog.common.format.AddedField;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -17,7 +17,12 @@ import java.util.List;
  * @param backlogOffset the end of the records in the bucket at {@code backlogTimeMs}
  * @param backlogTimeMs the cluster time at which the controller learned of a commit above {@code backlogOffset}, or 0
  */
-public record CommittedLog(List<EpochStart> epochs, int commitEpoch, long endOffset, @AddedField long backlogOffset, @AddedField long backlogTimeMs) {
+public record CommittedLog(
+        List<EpochStart> epochs,
+        int commitEpoch,
+        long endOffset,
+        @AddedField long backlogOffset,
+        @AddedField long backlogTimeMs) {
     public static final CommittedLog EMPTY = new CommittedLog(List.of(), LogPosition.NO_EPOCH, 0);
 
     private static final int MAX_EPOCH_COUNT = 32;
@@ -68,7 +73,8 @@ public record CommittedLog(List<EpochStart> epochs, int commitEpoch, long endOff
         CommittedLog laterEpochs = other.getLastEpoch() == getLastEpoch()
                 ? laterCommit
                 : other.getLastEpoch() > getLastEpoch() ? other : this;
-        return new CommittedLog(laterEpochs.epochs, laterCommit.commitEpoch, laterCommit.endOffset, backlogOffset, backlogTimeMs);
+        return new CommittedLog(
+                laterEpochs.epochs, laterCommit.commitEpoch, laterCommit.endOffset, backlogOffset, backlogTimeMs);
     }
 
     /** Dates the commits above {@code storedEndOffset} at {@code timeMs}, unless the first of them has a time. */

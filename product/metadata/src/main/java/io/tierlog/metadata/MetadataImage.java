@@ -206,7 +206,9 @@ public record MetadataImage(
         Partition partition = getPartition(partitionId);
         return Math.max(
                 partition == null ? 0 : partition.remoteLog().endOffset(),
-                tail.confirmedEnds().getOrDefault(partitionId, LogPosition.EMPTY).endOffset());
+                tail.confirmedEnds()
+                        .getOrDefault(partitionId, LogPosition.EMPTY)
+                        .endOffset());
     }
 
     /** Returns whether a missing topic or partition cannot return. After a restore, a late broker may report it until deletion is enabled. */

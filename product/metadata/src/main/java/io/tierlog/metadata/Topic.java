@@ -46,7 +46,16 @@ public record Topic(
 
     public Topic withPartitions(List<Partition> newPartitions) {
         return new Topic(
-                topicId, name, config, newPartitions, purgeTimeMs, previousRetention, holds, minExpiryTimeMs, rename, remoteAckSwitchOffCount);
+                topicId,
+                name,
+                config,
+                newPartitions,
+                purgeTimeMs,
+                previousRetention,
+                holds,
+                minExpiryTimeMs,
+                rename,
+                remoteAckSwitchOffCount);
     }
 
     Topic withSettings(String newName, TopicConfig newConfig) {
@@ -59,7 +68,8 @@ public record Topic(
                 previousRetention,
                 holds,
                 minExpiryTimeMs,
-                rename, remoteAckSwitchOffCount + (config.remoteAckEnabled() && !newConfig.remoteAckEnabled() ? 1 : 0));
+                rename,
+                remoteAckSwitchOffCount + (config.remoteAckEnabled() && !newConfig.remoteAckEnabled() ? 1 : 0));
     }
 
     Topic withVisibility(String newName, long newPurgeTimeMs) {
@@ -72,20 +82,50 @@ public record Topic(
                 previousRetention,
                 holds,
                 minExpiryTimeMs,
-                rename, remoteAckSwitchOffCount);
+                rename,
+                remoteAckSwitchOffCount);
     }
 
     Topic withPreviousRetention(@Nullable PreviousRetention retention) {
-        return new Topic(topicId, name, config, partitions, purgeTimeMs, retention, holds, minExpiryTimeMs, rename, remoteAckSwitchOffCount);
+        return new Topic(
+                topicId,
+                name,
+                config,
+                partitions,
+                purgeTimeMs,
+                retention,
+                holds,
+                minExpiryTimeMs,
+                rename,
+                remoteAckSwitchOffCount);
     }
 
     Topic withHolds(List<Hold> newHolds) {
         return new Topic(
-                topicId, name, config, partitions, purgeTimeMs, previousRetention, newHolds, minExpiryTimeMs, rename, remoteAckSwitchOffCount);
+                topicId,
+                name,
+                config,
+                partitions,
+                purgeTimeMs,
+                previousRetention,
+                newHolds,
+                minExpiryTimeMs,
+                rename,
+                remoteAckSwitchOffCount);
     }
 
     Topic withMinExpiryTimeMs(long timeMs) {
-        return new Topic(topicId, name, config, partitions, purgeTimeMs, previousRetention, holds, timeMs, rename, remoteAckSwitchOffCount);
+        return new Topic(
+                topicId,
+                name,
+                config,
+                partitions,
+                purgeTimeMs,
+                previousRetention,
+                holds,
+                timeMs,
+                rename,
+                remoteAckSwitchOffCount);
     }
 
     /** Returns {@link #minExpiryTimeMs} as it would be with {@code newConfig}: a lowered {@code retention.ms} applies at once. */
@@ -98,7 +138,16 @@ public record Topic(
 
     Topic withRename(TopicRename newRename) {
         return new Topic(
-                topicId, name, config, partitions, purgeTimeMs, previousRetention, holds, minExpiryTimeMs, newRename, remoteAckSwitchOffCount);
+                topicId,
+                name,
+                config,
+                partitions,
+                purgeTimeMs,
+                previousRetention,
+                holds,
+                minExpiryTimeMs,
+                newRename,
+                remoteAckSwitchOffCount);
     }
 
     public int getRenameCount() {

@@ -82,7 +82,8 @@ final class BackgroundRequests {
             return CompletableFuture.failedFuture(new InvalidRequestException(
                     "The large requests that wait would exceed maxQueuedBytes=" + maxQueuedBytes));
         }
-        QueuedRequest request = new QueuedRequest(connection, permissions, frame, connection.createAppliedListener(), new CompletableFuture<>());
+        QueuedRequest request = new QueuedRequest(
+                connection, permissions, frame, connection.createAppliedListener(), new CompletableFuture<>());
         loop.execute(() -> {
             queue.add(request);
             startRequests();
@@ -113,7 +114,8 @@ final class BackgroundRequests {
         AbstractRequest request = new LargeRequestReader(reader).readBody(header);
         Runnable releaseEntries = chargeEntries(Math.max(reader.getEntryCount(), MIN_CHARGED_ENTRY_COUNT));
         CompletableFuture<Response> response = queued.response();
-        RequestContext context = new RequestContext(header, queued.connection(), queued.permissions(), loop, queued.appliedListener());
+        RequestContext context =
+                new RequestContext(header, queued.connection(), queued.permissions(), loop, queued.appliedListener());
         loop.handleCompletion(
                 apiTable.handleRequest(context, request),
                 message -> {

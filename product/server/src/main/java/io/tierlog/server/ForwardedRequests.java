@@ -59,7 +59,7 @@ final class ForwardedRequests {
                             handleRequest(
                                     request,
                                     Math.min(startNanos + request.connectionOffsetNanos(), clock.getMonotonicNanos()),
- () -> loop.execute(() -> connection.send(Unpooled.copyLong(~request.requestId())))),
+                                    () -> loop.execute(() -> connection.send(Unpooled.copyLong(~request.requestId())))),
                             body -> sendResponse(connection, request, Unpooled.wrappedBuffer(body)),
                             _ -> sendResponse(connection, request, Unpooled.EMPTY_BUFFER));
                 } catch (IOException | RuntimeException e) {
@@ -79,8 +79,8 @@ final class ForwardedRequests {
         handlers = new Handlers(createApiTable.apply(loop), imageSupplier);
     }
 
-    private CompletableFuture<ByteBuffer> handleRequest(ForwardedRequest forwarded, long connectionNanos, Runnable appliedListener)
-            throws IOException {
+    private CompletableFuture<ByteBuffer> handleRequest(
+            ForwardedRequest forwarded, long connectionNanos, Runnable appliedListener) throws IOException {
         Handlers current = handlers;
         if (current == null) {
             return CompletableFuture.failedFuture(new IOException("The broker is starting"));
@@ -100,7 +100,8 @@ final class ForwardedRequests {
                         requester.principal().substring(AccessPolicy.PRINCIPAL_PREFIX.length()),
                         requester.address());
         return current.apiTable()
-                .handleRequest(new RequestContext(header, null, permissions, loop, connectionNanos, appliedListener), request)
+                .handleRequest(
+                        new RequestContext(header, null, permissions, loop, connectionNanos, appliedListener), request)
                 .handleAsync(
                         (response, failure) -> RequestContext.requiresNewConnection(failure)
                                 ? ByteBuffer.allocate(0)

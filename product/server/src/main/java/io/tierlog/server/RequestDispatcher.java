@@ -101,7 +101,14 @@ final class RequestDispatcher implements RequestProcessor {
         }
         return RequestCosts.scansCluster(request, metadata.getImage())
                 ? submitRequest(scanningRequests, connection, permissions, buffer)
-                : createExchange(new RequestContext(header, connection, permissions, metadata.getEventLoop(), connection.createAppliedListener()), request);
+                : createExchange(
+                        new RequestContext(
+                                header,
+                                connection,
+                                permissions,
+                                metadata.getEventLoop(),
+                                connection.createAppliedListener()),
+                        request);
     }
 
     private Exchange submitRequest(

@@ -2,8 +2,6 @@ package io.tierlog.tiering;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tierlog.simulatedio.ExpectedFailure;
-import io.tierlog.simulatedio.ExpectedFailures;
 import io.tierlog.tiering.scrub.ScrubConfig;
 import java.time.Duration;
 import java.util.OptionalLong;

@@ -94,8 +94,13 @@ public final class OffsetQueries {
         if (timestamp == ListOffsetsRequest.LATEST_TIMESTAMP) {
             // Before an undelete, the answer was at least the log start offset.
             long minOffset = Math.min(remoteLog.undeletedEndOffset(), records.getEndOffset());
-            completeWhenFetchable(request, limitOffset, new ListedOffset(
-                    Math.max(limitOffset, minOffset), -1, partition.getState().leaderEpoch()));
+            completeWhenFetchable(
+                    request,
+                    limitOffset,
+                    new ListedOffset(
+                            Math.max(limitOffset, minOffset),
+                            -1,
+                            partition.getState().leaderEpoch()));
         } else if (timestamp == ListOffsetsRequest.EARLIEST_TIMESTAMP) {
             request.completeRequest(describeOffset(partition, earliestOffset));
         } else if (timestamp == ListOffsetsRequest.EARLIEST_LOCAL_TIMESTAMP) {
@@ -116,15 +121,19 @@ public final class OffsetQueries {
                         if (match.isEmpty() && !highWatermarkProven) {
                             throw createUnprovenException(partition);
                         }
-                        completeWhenFetchable(request, match.map(found -> found.offset() + 1).orElse(0L), match.map(found ->
-                                        new ListedOffset(found.offset(), found.timestamp(), found.leaderEpoch()))
-                                .orElse(NO_OFFSET));
+                        completeWhenFetchable(
+                                request,
+                                match.map(found -> found.offset() + 1).orElse(0L),
+                                match.map(found -> new ListedOffset(
+                                                found.offset(), found.timestamp(), found.leaderEpoch()))
+                                        .orElse(NO_OFFSET));
                     });
         }
     }
 
     /** An answer becomes a consumer's position, so like a fetch it must not cover offsets that old disks could use again. */
-    private static void completeWhenFetchable(LeaderRequest<ListedOffset> request, long endOffset, ListedOffset answer) {
+    private static void completeWhenFetchable(
+            LeaderRequest<ListedOffset> request, long endOffset, ListedOffset answer) {
         request.awaitMetadata(
                 () -> request.getPartition().getRecords().getFetchLimitOffset(false) >= endOffset,
                 () -> request.completeRequest(answer));

@@ -115,7 +115,7 @@ public sealed interface GroupRecord {
             long lostEndOffset,
             @AddedField boolean remoteAck,
             @AddedField @Nullable FirstWrite firstWrite,
- @AddedField int switchOffCount) {}
+            @AddedField int switchOffCount) {}
 
     /** {@code identifiedParticipants} are the pending ones that have a {@link Participant#firstWrite}. */
     record TransactionDecision(

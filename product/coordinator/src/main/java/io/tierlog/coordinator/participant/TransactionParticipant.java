@@ -1,6 +1,5 @@
 package io.tierlog.coordinator.participant;
 
-import java.util.HashMap;
 import io.tierlog.common.PartitionId;
 import io.tierlog.common.RequestException;
 import io.tierlog.common.io.EventLoop;
@@ -11,6 +10,7 @@ import io.tierlog.metadata.RemoteLog;
 import io.tierlog.metadata.Topic;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;

@@ -572,7 +572,11 @@ public final class TransactionCoordinator {
                     Errors.UNKNOWN_TOPIC_OR_PARTITION, "partition=%s does not exist".formatted(partitionId));
         }
         return new GroupRecord.Participant(
-                partitionId, partition.remoteLog().findLostEndOffset(), hasRemoteAck(partitionId), null, getSwitchOffCount(partitionId));
+                partitionId,
+                partition.remoteLog().findLostEndOffset(),
+                hasRemoteAck(partitionId),
+                null,
+                getSwitchOffCount(partitionId));
     }
 
     /** Returns the pending decisions, except those that await only deleted topics, which may never get a leader again. */
@@ -622,7 +626,8 @@ public final class TransactionCoordinator {
     /** Returns whether a participant may have applied a lost commit of the open transaction. */
     private boolean mayHaveLostCommit(TransactionalId id) {
         return findOwnLoss(id)
-                .includesAcknowledgedRecords(id.remoteAck && markers.hasRemoteAck(id.participants.keySet()) && !hasSwitchOff(id));
+                .includesAcknowledgedRecords(
+                        id.remoteAck && markers.hasRemoteAck(id.participants.keySet()) && !hasSwitchOff(id));
     }
 
     /** Returns whether {@code remote.ack.enable} was switched off during the open transaction, which releases a decision that the bucket lacks. */

@@ -76,7 +76,8 @@ public final class LogReports {
             CommittedLog recordedLog = image.getCommittedLog(partitionId);
             CommittedLog log = recordedLog.mergeReport(report.getValue());
             if (image.getPartition(partitionId) != null && !log.equals(recordedLog)) {
-                entries.add(new MetadataRecord.CommittedLogEntry(partitionId, log.markBacklog(image.findStoredEndOffset(partitionId), image.clusterTimeMs())));
+                entries.add(new MetadataRecord.CommittedLogEntry(
+                        partitionId, log.markBacklog(image.findStoredEndOffset(partitionId), image.clusterTimeMs())));
                 epochCount += log.epochs().size();
             }
         }

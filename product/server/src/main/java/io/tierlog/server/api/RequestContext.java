@@ -29,7 +29,11 @@ public record RequestContext(
         long connectionNanos,
         Runnable appliedListener) {
     public RequestContext(
-            RequestHeader header, ClientConnection connection, @Nullable Permissions permissions, EventLoop loop, Runnable appliedListener) {
+            RequestHeader header,
+            ClientConnection connection,
+            @Nullable Permissions permissions,
+            EventLoop loop,
+            Runnable appliedListener) {
         this(header, connection, permissions, loop, connection.getAcceptNanos(), appliedListener);
     }
 

@@ -54,7 +54,11 @@ public final class GroupForwarder implements ApiHandler<AbstractRequest> {
     private static final int REQUEST_OVERHEAD_BYTES = 1024;
 
     private record PendingRequest(
-            ApiKeys apiKey, long sentNanos, int sizeBytes, Runnable appliedListener, CompletableFuture<byte[]> response) {}
+            ApiKeys apiKey,
+            long sentNanos,
+            int sizeBytes,
+            Runnable appliedListener,
+            CompletableFuture<byte[]> response) {}
 
     private final ShardMetadata metadata;
     private final Network network;
@@ -107,7 +111,7 @@ public final class GroupForwarder implements ApiHandler<AbstractRequest> {
                 request.apiKey(),
                 clock.getMonotonicNanos(),
                 frame.readableBytes() + REQUEST_OVERHEAD_BYTES,
- context.appliedListener(),
+                context.appliedListener(),
                 new CompletableFuture<>());
         if (pendingBytes + pending.sizeBytes() > MAX_PENDING_BYTES) {
             throw new RequestException(
@@ -164,7 +168,8 @@ public final class GroupForwarder implements ApiHandler<AbstractRequest> {
                 return;
             }
             long requestId = frame.readLong();
-            PendingRequest pending = requestId < 0 ? pendingRequests.get(~requestId) : pendingRequests.remove(requestId);
+            PendingRequest pending =
+                    requestId < 0 ? pendingRequests.get(~requestId) : pendingRequests.remove(requestId);
             if (pending == null) {
                 onClosed();
             } else if (requestId < 0) {

@@ -74,7 +74,9 @@ public final class ProducerCodec {
         if (version == 1) {
             return readVersion1Table(input);
         }
-        DroppedBatches dropped = version == 2 ? DroppedBatches.fromStoredId(readVarlong(input)) : new DroppedBatches(readVarlong(input), readVarlong(input));
+        DroppedBatches dropped = version == 2
+                ? DroppedBatches.fromStoredId(readVarlong(input))
+                : new DroppedBatches(readVarlong(input), readVarlong(input));
         long lastLogAppendTimeMs = readVarlong(input);
         List<AppendTimes.Range> ranges = new ArrayList<>();
         for (int count = Decoder.readCount(input, "rangeCount", 2); count > 0; count--) {

@@ -73,7 +73,9 @@ public final class ProducerSnapshot {
         int placeholderCount = Math.min(laterEntries.length, maxCount - retainedCount);
         DroppedBatches dropped = header.dropped().mergeBounds(retained.dropped());
         for (int index = placeholderCount; index < laterEntries.length; index++) {
-            dropped = dropped.mergeBounds(new DroppedBatches(ProducerIds.getAllocatedId(entries.getProducerId(laterEntries[index])), entries.getMaxTimestamp(laterEntries[index])));
+            dropped = dropped.mergeBounds(new DroppedBatches(
+                    ProducerIds.getAllocatedId(entries.getProducerId(laterEntries[index])),
+                    entries.getMaxTimestamp(laterEntries[index])));
         }
         ProducerCodec.writeTable(
                 output,

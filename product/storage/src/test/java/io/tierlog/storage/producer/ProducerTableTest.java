@@ -1,6 +1,5 @@
 package io.tierlog.storage.producer;
 
-import static io.tierlog.simulatedio.ExpectedFailures.assertPromise;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -14,7 +13,6 @@ import io.tierlog.common.config.ProcessBudget;
 import io.tierlog.common.format.BlobFormat;
 import io.tierlog.common.format.RecordBatches;
 import io.tierlog.common.io.NodeEnvironment;
-import io.tierlog.simulatedio.ExpectedFailure;
 import io.tierlog.simulatedio.Simulation;
 import io.tierlog.storage.AppendedBatch;
 import io.tierlog.storage.TestBatches;

@@ -1,6 +1,5 @@
 package io.tierlog.tiering.read;
 
-import java.util.function.BooleanSupplier;
 import io.netty.buffer.ByteBuf;
 import io.tierlog.common.OffsetRange;
 import io.tierlog.common.format.RecordBatches;
@@ -13,6 +12,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 
 /**
@@ -30,8 +30,15 @@ final class AbortedTransactionLookup {
     private final BooleanSupplier isAbandoned;
 
     AbortedTransactionLookup(
-            ColdReads coldReads, PeerFallback peerFallback, ReadInputs replica, long startOffset, boolean remoteOnly, String clientKey, BooleanSupplier isAbandoned) {
- this.peerFallback = peerFallback; this.isAbandoned = isAbandoned;
+            ColdReads coldReads,
+            PeerFallback peerFallback,
+            ReadInputs replica,
+            long startOffset,
+            boolean remoteOnly,
+            String clientKey,
+            BooleanSupplier isAbandoned) {
+        this.peerFallback = peerFallback;
+        this.isAbandoned = isAbandoned;
         this.coldReads = coldReads;
         this.replica = replica;
         this.chain = replica.getChain();
@@ -63,8 +70,10 @@ final class AbortedTransactionLookup {
         List<AbortedTransaction> local = log.getTransactions().listAbortedTransactions(range);
         return localStartOffset <= startOffset
                 ? CompletableFuture.completedFuture(local)
-                : peerFallback.readWithFallback(() -> coldReads
-                        .findAbortedTransactions(chain, range, localStartOffset, clientKey), () -> peerFallback.findAbortedTransactions(chain, range, localStartOffset, isAbandoned))
+                : peerFallback
+                        .readWithFallback(
+                                () -> coldReads.findAbortedTransactions(chain, range, localStartOffset, clientKey),
+                                () -> peerFallback.findAbortedTransactions(chain, range, localStartOffset, isAbandoned))
                         .thenApply(remote ->
                                 Stream.concat(remote.stream(), local.stream()).toList());
     }

@@ -25,7 +25,8 @@ final class AbortedTransactionScan {
     private final CompletableFuture<List<AbortedTransaction>> result = new CompletableFuture<>();
 
     /** {@code batchReader} returns batches from its offset on and below {@code markerEndOffset}, in a later task of the event loop. */
-    AbortedTransactionScan(OffsetRange range, long markerEndOffset, LongFunction<CompletableFuture<ByteBuf>> batchReader) {
+    AbortedTransactionScan(
+            OffsetRange range, long markerEndOffset, LongFunction<CompletableFuture<ByteBuf>> batchReader) {
         this.range = range;
         this.markerEndOffset = markerEndOffset;
         this.batchReader = batchReader;

@@ -2,14 +2,14 @@ package io.tierlog.tiering.read;
 
 import io.netty.buffer.ByteBuf;
 import io.tierlog.common.EpochStart;
+import io.tierlog.common.OffsetRange;
 import io.tierlog.common.SortedLists;
 import io.tierlog.common.io.Futures;
+import io.tierlog.common.transaction.AbortedTransaction;
 import io.tierlog.metadata.RemoteLog;
 import io.tierlog.tiering.context.ReadInputs;
-import io.tierlog.tiering.health.StoreHealth;
-import io.tierlog.common.OffsetRange;
-import io.tierlog.common.transaction.AbortedTransaction;
 import io.tierlog.tiering.context.RemoteChain;
+import io.tierlog.tiering.health.StoreHealth;
 import java.util.List;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
@@ -31,7 +31,8 @@ final class PeerFallback {
     }
 
     /** Returns the first success, or the failure of {@code storeRead}. {@code peerRead} starts on the event loop. */
-    <T> CompletableFuture<T> readWithFallback(Supplier<CompletableFuture<T>> storeRead, Supplier<CompletableFuture<T>> peerRead) {
+    <T> CompletableFuture<T> readWithFallback(
+            Supplier<CompletableFuture<T>> storeRead, Supplier<CompletableFuture<T>> peerRead) {
         // A store that hangs fails each call only after its timeout, so the peers go first while it is failing.
         StoreHealth.Failure failure = health.getLastFailure();
         if (failure != null && failure.current()) {
@@ -44,7 +45,8 @@ final class PeerFallback {
     }
 
     /** An epoch and an offset identify a record, so the chain's epoch at the offset proves that a peer's batches are the committed ones. */
-    CompletableFuture<ByteBuf> readBatches(RemoteChain chain, long offset, long limitOffset, int maxBytes, BooleanSupplier isAbandoned) {
+    CompletableFuture<ByteBuf> readBatches(
+            RemoteChain chain, long offset, long limitOffset, int maxBytes, BooleanSupplier isAbandoned) {
         RemoteLog remoteLog = chain.remoteLog();
         List<EpochStart> epochs = remoteLog.epochs();
         int nextIndex = SortedLists.findFirstAbove(epochs, EpochStart::startOffset, offset);
@@ -65,12 +67,16 @@ final class PeerFallback {
     }
 
     /** Like {@link ColdReads#findAbortedTransactions}. It fails at a gap, whose lost markers only the footers show. */
-    CompletableFuture<List<AbortedTransaction>> findAbortedTransactions(RemoteChain chain, OffsetRange range, long markerEndOffset, BooleanSupplier isAbandoned) {
+    CompletableFuture<List<AbortedTransaction>> findAbortedTransactions(
+            RemoteChain chain, OffsetRange range, long markerEndOffset, BooleanSupplier isAbandoned) {
         if (chain.remoteLog().gaps().stream()
                 .anyMatch(gap -> gap.startOffset() < markerEndOffset && gap.endOffset() > range.startOffset())) {
             return CompletableFuture.failedFuture(new CancellationException("A marker may be lost in a gap"));
         }
-        return new AbortedTransactionScan(range, markerEndOffset, offset -> readBatches(chain, offset, markerEndOffset, SCAN_READ_BYTES, isAbandoned))
+        return new AbortedTransactionScan(
+                        range,
+                        markerEndOffset,
+                        offset -> readBatches(chain, offset, markerEndOffset, SCAN_READ_BYTES, isAbandoned))
                 .findTransactions();
     }
 }

@@ -1,9 +1,7 @@
 package io.tierlog.tiering.read;
 
 import io.netty.buffer.ByteBuf;
-import io.tierlog.common.EpochStart;
 import io.tierlog.common.RequestException;
-import io.tierlog.common.SortedLists;
 import io.tierlog.common.format.RecordBatches;
 import io.tierlog.common.io.EventLoop;
 import io.tierlog.common.io.Futures;
@@ -125,11 +123,13 @@ public final class ReplicaReader {
                                                                     isAbandoned),
                                                             stable
                                                                     ? new AbortedTransactionLookup(
-                                                                            coldReads, peerFallback,
+                                                                            coldReads,
+                                                                            peerFallback,
                                                                             replica,
                                                                             offset,
                                                                             remoteOnly,
-                                                                            clientKey, isAbandoned)
+                                                                            clientKey,
+                                                                            isAbandoned)
                                                                     : null,
                                                             permit))
                                     .whenComplete((_, error) -> {
@@ -233,7 +233,9 @@ public final class ReplicaReader {
                 : Math.min(limitOffset, log.getStartOffset());
         RemoteReadRequest read = new RemoteReadRequest(
                 replica.getChain(), offset, limitOffset, maxBytes, readAheadLimitOffset, clientKey, isAbandoned);
-        return peerFallback.readWithFallback(() -> coldReads.readRemoteBatches(read), () -> peerFallback.readBatches(read.chain(), offset, limitOffset, maxBytes, isAbandoned));
+        return peerFallback.readWithFallback(
+                () -> coldReads.readRemoteBatches(read),
+                () -> peerFallback.readBatches(read.chain(), offset, limitOffset, maxBytes, isAbandoned));
     }
 
     /** A damaged file is still tried while it is the only copy, because most of its batches may be intact. */

@@ -110,7 +110,8 @@ public final class LocalEviction {
     /** Returns an offset below which no record is at or after {@code timestamp}, so that a search of local records needs no page. */
     public long findSearchStartOffset(long timestamp) {
         discardStaleEntries();
-        return log.getPrecedingMaxTimestamp() < timestamp || (!matches.isEmpty() && matches.getFirst().precedingMaxTimestamp() < timestamp)
+        return log.getPrecedingMaxTimestamp() < timestamp
+                        || (!matches.isEmpty() && matches.getFirst().precedingMaxTimestamp() < timestamp)
                 ? log.getStartOffset()
                 : 0;
     }

@@ -1,10 +1,10 @@
 package io.tierlog.tiering.tail;
 
-import java.util.concurrent.TimeUnit;
 import io.tierlog.common.io.Clock;
 import io.tierlog.storage.LocalLog;
 import io.tierlog.tiering.pressure.BacklogAge;
 import java.time.Duration;
+import java.util.concurrent.TimeUnit;
 
 /**
  * When one replica, in any role, learned of the commits that the metadata does not show to be in the bucket. Owned by the shard's
@@ -41,6 +41,8 @@ public final class CommitAge {
     long computeAgeNanos() {
         long nowNanos = clock.getMonotonicNanos();
         age.recordBacklog(shard.findStoredEndOffset(log.getPartitionId()), log.getHighWatermark(), nowNanos);
-        return Math.max(age.computeAgeNanos(nowNanos), TimeUnit.MILLISECONDS.toNanos(shard.computeBacklogAgeMs(log.getPartitionId())));
+        return Math.max(
+                age.computeAgeNanos(nowNanos),
+                TimeUnit.MILLISECONDS.toNanos(shard.computeBacklogAgeMs(log.getPartitionId())));
     }
 }

@@ -1,11 +1,10 @@
 package io.tierlog.tiering.tail;
 
-import io.tierlog.metadata.CommittedLog;
 import io.tierlog.common.LogPosition;
 import io.tierlog.common.PartitionId;
 import io.tierlog.common.io.EventLoop;
+import io.tierlog.metadata.CommittedLog;
 import io.tierlog.metadata.MetadataImage;
-import io.tierlog.metadata.Partition;
 import io.tierlog.metadata.RemoteLog;
 import io.tierlog.metadata.rpc.ControllerClient;
 import io.tierlog.storage.LocalLog;

@@ -34,13 +34,17 @@ class AbortedTransactionScanTest {
             index.addBatch(batch, 0, 0);
             batches.add(batch);
         }
-        assertThat(index.listAbortedTransactions(new OffsetRange(0, BATCH_COUNT))).isNotEmpty();
+        assertThat(index.listAbortedTransactions(new OffsetRange(0, BATCH_COUNT)))
+                .isNotEmpty();
 
-        for (int startOffset = 0; startOffset < BATCH_COUNT - 30; startOffset++) {
+        for (long startOffset = 0; startOffset < BATCH_COUNT - 30; startOffset++) {
             OffsetRange range = new OffsetRange(startOffset, startOffset + random.nextInt(1, 10));
             long markerEndOffset = startOffset + random.nextInt(10, 30);
-            List<AbortedTransaction> scanned = new AbortedTransactionScan(range, markerEndOffset,
-                            offset -> CompletableFuture.completedFuture(batches.get((int) offset).retain()))
+            List<AbortedTransaction> scanned = new AbortedTransactionScan(
+                            range,
+                            markerEndOffset,
+                            offset -> CompletableFuture.completedFuture(
+                                    batches.get((int) offset).retain()))
                     .findTransactions()
                     .join();
 

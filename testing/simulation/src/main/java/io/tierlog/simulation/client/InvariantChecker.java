@@ -1,7 +1,5 @@
 package io.tierlog.simulation.client;
 
-import io.tierlog.metadata.Topic;
-import java.util.function.LongUnaryOperator;
 import io.tierlog.common.OffsetRange;
 import io.tierlog.common.PartitionId;
 import io.tierlog.metadata.CompactionConfig;
@@ -11,6 +9,7 @@ import io.tierlog.metadata.Partition;
 import io.tierlog.metadata.PartitionState;
 import io.tierlog.metadata.RemoteLog;
 import io.tierlog.metadata.RemoteSegment;
+import io.tierlog.metadata.Topic;
 import io.tierlog.metadata.TopicConfig;
 import io.tierlog.objectformat.ObjectKeys;
 import io.tierlog.simulatedio.SimulatedBucket;
@@ -31,6 +30,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.UUID;
+import java.util.function.LongUnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;

@@ -1,17 +1,12 @@
 package io.tierlog.simulation.knownissues;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.apache.kafka.common.message.OffsetDeleteRequestData.OffsetDeleteRequestPartition;
-import org.apache.kafka.common.message.OffsetDeleteRequestData.OffsetDeleteRequestTopic;
-import org.apache.kafka.common.protocol.Errors;
-import io.tierlog.coordinator.state.CommitSender;
-import io.tierlog.common.RequestException;
 import static io.tierlog.simulatedio.ExpectedFailures.assertPromise;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tierlog.common.OffsetRange;
 import io.tierlog.common.PartitionId;
+import io.tierlog.common.RequestException;
+import io.tierlog.coordinator.state.CommitSender;
 import io.tierlog.metadata.rpc.ControllerRequest;
 import io.tierlog.simulatedio.ExpectedFailure;
 import io.tierlog.simulatedio.SimulatedDisk;
@@ -25,7 +20,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import org.apache.kafka.common.message.OffsetDeleteRequestData.OffsetDeleteRequestPartition;
+import org.apache.kafka.common.message.OffsetDeleteRequestData.OffsetDeleteRequestTopic;
+import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Open bugs that lose acknowledged writes when several disks are lost, old or damaged. */
 class LostTailIssuesTest extends KnownIssueFixture {
@@ -160,7 +160,8 @@ class LostTailIssuesTest extends KnownIssueFixture {
     }
 
     @Test
-    @ExpectedFailure("Without remote.ack.enable, damage to the last WAL frame passes as a torn write, and its replica is elected alone")
+    @ExpectedFailure(
+            "Without remote.ack.enable, damage to the last WAL frame passes as a torn write, and its replica is elected alone")
     void reusesNoOffsetAfterDamageToTheLastWalFrame() throws IOException {
         PartitionId orders = createTopic("orders", FIRST_BROKERS, LOCAL_ACK);
         produceValue(orders, "first");

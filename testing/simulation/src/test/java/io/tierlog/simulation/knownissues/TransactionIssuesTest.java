@@ -1,6 +1,5 @@
 package io.tierlog.simulation.knownissues;
 
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tierlog.common.PartitionId;
@@ -10,6 +9,7 @@ import io.tierlog.simulation.client.ScriptedTransactions;
 import io.tierlog.simulation.client.TransactionHistory.Transaction;
 import io.tierlog.simulation.client.TransactionalClient;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;

@@ -7,8 +7,6 @@ import io.tierlog.common.PartitionId;
 import io.tierlog.metadata.Topic;
 import io.tierlog.metadata.rpc.ControllerRequest;
 import io.tierlog.objectformat.ObjectKeys;
-import io.tierlog.simulatedio.ExpectedFailure;
-import io.tierlog.simulatedio.ExpectedFailures;
 import io.tierlog.simulatedio.SimulatedDisk;
 import io.tierlog.simulatedio.StoreCall;
 import io.tierlog.simulatedio.StoreFault;

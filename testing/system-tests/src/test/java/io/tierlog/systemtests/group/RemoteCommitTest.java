@@ -1,9 +1,5 @@
 package io.tierlog.systemtests.group;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.stream.IntStream;
-import java.util.stream.Collectors;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -20,6 +16,8 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.consumer.CloseOptions;
 import org.apache.kafka.clients.consumer.CommitFailedException;
@@ -31,6 +29,8 @@ import org.apache.kafka.common.errors.TimeoutException;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Consumers of a topic with {@code remote.ack.enable} during a store outage. */
 class RemoteCommitTest {
@@ -115,7 +115,8 @@ class RemoteCommitTest {
     }
 
     private static Map<TopicPartition, OffsetAndMetadata> createOffsets(Set<TopicPartition> partitions, long offset) {
-        return partitions.stream().collect(Collectors.toMap(partition -> partition, _ -> new OffsetAndMetadata(offset)));
+        return partitions.stream()
+                .collect(Collectors.toMap(partition -> partition, _ -> new OffsetAndMetadata(offset)));
     }
 
     /** Applications and Kafka Streams expect that exception in a rebalance, and treat others as fatal. */
