@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tierlog.common.PartitionId;
 import io.tierlog.metadata.rpc.ControllerRequest;
-import io.tierlog.simulatedio.ExpectedFailure;
 import io.tierlog.simulation.client.ScriptedTransactions;
 import io.tierlog.simulation.client.TransactionHistory.Transaction;
 import io.tierlog.simulation.client.TransactionalClient;
@@ -324,13 +323,15 @@ class TransactionIssuesTest extends KnownIssueFixture {
         disconnectFromStore(getNode(4));
         simulation.await(producer.endTransaction(transaction, false));
         runForSeconds(60);
-        store.clearFaults();
 
+        assertThat(cluster.getBroker(4).findLog(orders).getEndOffset())
+                .as(
+                        "a record and a marker, with leaderEpoch=%d",
+                        getState(orders).leaderEpoch())
+                .isEqualTo(2);
+        store.clearFaults();
         assertThat(commitTransaction(writeTransaction(orders))).isTrue();
         assertThat(transactions.isVisible(transaction, orders)).isFalse();
-        assertThat(cluster.getBroker(4).findLog(orders).getEndOffset())
-                .as("two records and two markers")
-                .isEqualTo(4);
     }
 
     @Test
