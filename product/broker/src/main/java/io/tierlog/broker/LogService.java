@@ -12,7 +12,7 @@ import io.tierlog.coordinator.participant.TransactionRequest;
 import io.tierlog.coordinator.participant.TransactionalWrite;
 import io.tierlog.metadata.MetadataImage;
 import io.tierlog.metadata.TopicConfig;
-import io.tierlog.metadata.access.Requester;
+import io.tierlog.metadata.rpc.ChangeOrigin;
 import io.tierlog.tiering.OffsetLocation;
 import io.tierlog.tiering.retention.RetentionPreview;
 import java.util.List;
@@ -77,7 +77,7 @@ public interface LogService extends ReadService {
 
     /** Hides the records below {@code offset}, or below the high watermark for -1, and returns the log start offset. */
     CompletableFuture<Long> deleteRecords(
-            PartitionId partitionId, int leaderEpoch, long offset, int timeoutMs, @Nullable Requester requester);
+            PartitionId partitionId, int leaderEpoch, long offset, int timeoutMs, @Nullable ChangeOrigin origin);
 
     /** Like the method above, without an event in the audit log. */
     default CompletableFuture<Long> deleteRecords(

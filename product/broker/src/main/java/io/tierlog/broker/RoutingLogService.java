@@ -28,7 +28,7 @@ import io.tierlog.metadata.MetadataImage;
 import io.tierlog.metadata.Topic;
 import io.tierlog.metadata.TopicChange;
 import io.tierlog.metadata.TopicConfig;
-import io.tierlog.metadata.access.Requester;
+import io.tierlog.metadata.rpc.ChangeOrigin;
 import io.tierlog.metadata.rpc.ControllerClient;
 import io.tierlog.tiering.OffsetLocation;
 import io.tierlog.tiering.retention.RetentionPreview;
@@ -202,13 +202,13 @@ final class RoutingLogService implements LogService {
 
     @Override
     public CompletableFuture<Long> deleteRecords(
-            PartitionId partitionId, int leaderEpoch, long offset, int timeoutMs, @Nullable Requester requester) {
+            PartitionId partitionId, int leaderEpoch, long offset, int timeoutMs, @Nullable ChangeOrigin origin) {
         return runLeaderRequest(
                 partitionId,
                 leaderEpoch,
                 timeoutMs,
                 (LeaderRequest<Long> request) -> LogAdministration.deleteRecords(
-                        request, getOwner(partitionId).getReplica(partitionId).getLog(), offset, requester));
+                        request, getOwner(partitionId).getReplica(partitionId).getLog(), offset, origin));
     }
 
     @Override

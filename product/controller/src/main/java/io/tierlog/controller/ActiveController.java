@@ -86,6 +86,7 @@ final class ActiveController implements BucketJobs.Host {
     private final LogReports logReports = new LogReports();
     private final SessionSynchronizer synchronizer;
     private final PeriodicDecisions periodicDecisions;
+    private final RecentChanges recentChanges;
     private @Nullable BucketJobs bucketJobs;
 
     ActiveController(
@@ -109,6 +110,7 @@ final class ActiveController implements BucketJobs.Host {
         this.remoteAckDefault = config.remoteAckDefault();
         this.loop = new ScopedLoop(controllerLoop);
         this.detector = new FailureDetector(config, runningClock, this::getImage);
+        this.recentChanges = new RecentChanges(owner.getState().image().clusterTimeMs());
         this.readers = new ReaderRegistry(runningClock);
         this.propagation = new PropagationBarrier(detector, this::getImage);
         this.registrationGuard = new RegistrationGuard(config, detector, this::getImage, loop);
@@ -432,7 +434,7 @@ final class ActiveController implements BucketJobs.Host {
 
     private Runnable decideRequest(EntryBuilder entry, BrokerSession session, BrokerMessage.Request request) {
         try {
-            Object result = entry.decideRequest(request.request());
+            Object result = recentChanges.decideRequest(entry.getImage(), request.request(), () -> entry.decideRequest(request.request()));
             if (request.request() instanceof ControllerRequest.ResignLeadership) {
                 // Otherwise the partition would return to its preferred replica with the next tick.
                 periodicDecisions.recordBrokerChange();

@@ -145,7 +145,6 @@ class ConnectionOrderTest {
     }
 
     @Test
-    @ExpectedFailure("A new coordinator accepts a delayed deletion that its sender has already repeated")
     void keepsACommitThatFollowsTheRetryOfADeletionAcrossALoad() {
         broker.await(broker.commitOffset("billing", 5));
         broker.await(broker.coordinator.deleteGroup("billing", broker.createSender()));
@@ -155,7 +154,6 @@ class ConnectionOrderTest {
         broker.coordinator.deleteGroup("billing", new CommitSender("client", null, oldConnectionNanos));
         broker.runFor(1000);
 
-        long offset = broker.await(broker.fetchOffset("billing"));
-        assertPromise(() -> assertThat(offset).isEqualTo(20));
+        assertThat(broker.await(broker.fetchOffset("billing"))).isEqualTo(20);
     }
 }

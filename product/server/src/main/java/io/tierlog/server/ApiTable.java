@@ -25,6 +25,7 @@ import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.AbstractRequest;
+import org.apache.kafka.common.requests.OffsetCommitRequest;
 import org.apache.kafka.common.requests.RequestHeader;
 import org.jspecify.annotations.Nullable;
 
@@ -49,6 +50,7 @@ final class ApiTable {
             ApiKeys.DELETE_GROUPS);
 
     private final Map<ApiKeys, ApiHandler<AbstractRequest>> handlers = new EnumMap<>(ApiKeys.class);
+    private final ShardMetadata metadata;
     private final ApiVersionsHandler apiVersionsHandler;
     private final SaslHandlers saslHandlers;
 
@@ -56,7 +58,7 @@ final class ApiTable {
 
     /** Creates a table with the handlers that {@link RequestDispatcher} calls directly. */
     ApiTable(ShardMetadata metadata, SaslHandlers saslHandlers, boolean requiresAuthentication) {
-
+        this.metadata = metadata;
         this.saslHandlers = saslHandlers;
         this.requiresAuthentication = requiresAuthentication;
         apiVersionsHandler = new ApiVersionsHandler(metadata, this::listVersions);
@@ -82,15 +84,21 @@ final class ApiTable {
             if (requiresAuthentication && context.grantedPermissions() != null) {
                 AccessRules.authorizeRequest(context.getPermissions(), request.apiKey());
             }
-            if (ADMINISTRATIVE_CHANGES.contains(request.apiKey()) && context.clientConnection() != null) {
-                return context.connection()
-                        .probeClient()
-                        .thenComposeAsync(_ -> handler.handleRequest(context, request), context.loop());
+            if (isAdministrativeChange(request) && context.clientConnection() != null) {
+                return metadata.probeClient(context.connection())
+                        .thenCompose(arrival -> handler.handleRequest(context.withArrival(arrival), request));
             }
             return handler.handleRequest(context, request);
         } catch (RuntimeException e) {
             return CompletableFuture.failedFuture(e);
         }
+    }
+
+    /** A commit outside the membership may be a reset, which no epoch orders against the commits of other clients. */
+    private static boolean isAdministrativeChange(AbstractRequest request) {
+        return request instanceof OffsetCommitRequest commit
+                ? commit.data().generationIdOrMemberEpoch() < 0
+                : ADMINISTRATIVE_CHANGES.contains(request.apiKey());
     }
 
     static RequestException createUnsupportedRefusal(AbstractRequest request) {

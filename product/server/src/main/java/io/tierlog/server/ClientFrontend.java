@@ -113,7 +113,7 @@ final class ClientFrontend {
                 metadata,
                 apiTable,
                 new OperatorDispatcher(
-                        metadata.getEventLoop(), operatorHandler, administrationWorker, security.policy() != null),
+                        metadata, operatorHandler, administrationWorker, security.policy() != null),
                 appender,
                 quotas,
                 queues.largeRequests(),

@@ -101,7 +101,7 @@ final class ForwardedRequests {
                         requester.address());
         return current.apiTable()
                 .handleRequest(
-                        new RequestContext(header, null, permissions, loop, connectionNanos, appliedListener), request)
+                        new RequestContext(header, null, permissions, loop, connectionNanos, appliedListener, null), request)
                 .handleAsync(
                         (response, failure) -> RequestContext.requiresNewConnection(failure)
                                 ? ByteBuffer.allocate(0)

@@ -9,6 +9,7 @@ import io.tierlog.server.network.ClientConnection;
 import io.tierlog.server.network.Exchange;
 import io.tierlog.server.network.RequestProcessor;
 import java.time.Duration;
+import java.util.Arrays;
 
 /**
  * Delays the requests of an event loop that has not run for long enough to get its broker fenced. The controller does not
@@ -28,6 +29,10 @@ final class PauseGuard implements RequestProcessor {
     private final EventLoop loop;
     private final Clock clock;
     private long lastRunNanos;
+
+    /** The times of the last ticks, oldest first. The loop polls its sockets between two ticks. */
+    private final long[] tickNanos = new long[3];
+
     private long pauseEndNanos;
     private boolean awaitsBarrier;
 
@@ -37,6 +42,7 @@ final class PauseGuard implements RequestProcessor {
         this.loop = loop;
         this.clock = clock;
         this.lastRunNanos = clock.getMonotonicNanos();
+        Arrays.fill(tickNanos, lastRunNanos);
         loop.execute(this::handleTick);
     }
 
@@ -51,8 +57,15 @@ final class PauseGuard implements RequestProcessor {
         return !awaitsBarrier || lastRunNanos - pauseEndNanos >= BARRIER_TIMEOUT_NANOS;
     }
 
+    @Override
+    public long getPollNanos() {
+        return tickNanos[0];
+    }
+
     private void handleTick() {
         detectPause();
+        System.arraycopy(tickNanos, 1, tickNanos, 0, tickNanos.length - 1);
+        tickNanos[tickNanos.length - 1] = lastRunNanos;
         loop.schedule(TICK_INTERVAL, this::handleTick);
     }
 

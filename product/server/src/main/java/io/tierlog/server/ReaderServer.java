@@ -96,7 +96,7 @@ final class ReaderServer {
         RequestProcessor dispatcher = frontend.createDispatcher(
                 metadata,
                 createApiTable(metadata, shard),
-                (_, request) -> handleOperatorRequest(clusterMetadata, request),
+                (_, _, request) -> handleOperatorRequest(clusterMetadata, request),
                 new BatchAppender(refuseBatch, 1, environment.fatalErrorHandler()),
                 queues);
         return new KafkaListener.Shard(loop, new ClientRedirection(dispatcher, (_, _) -> !shard.hasLease(), loop));

@@ -4,7 +4,7 @@ import io.tierlog.broker.partition.ReadablePartition;
 import io.tierlog.broker.partition.ServedPartition;
 import io.tierlog.broker.write.PartitionWriter;
 import io.tierlog.common.RequestException;
-import io.tierlog.metadata.access.Requester;
+import io.tierlog.metadata.rpc.ChangeOrigin;
 import io.tierlog.metadata.rpc.ControllerRequest;
 import io.tierlog.storage.LocalLog;
 import io.tierlog.tiering.read.SavedProducerCodec;
@@ -17,7 +17,7 @@ public final class LogAdministration {
 
     /** Completes {@code request} with the earliest offset after the log start offset is raised to {@code offset} (-1: the high watermark). */
     public static void deleteRecords(
-            LeaderRequest<Long> request, LocalLog log, long offset, @Nullable Requester requester) {
+            LeaderRequest<Long> request, LocalLog log, long offset, @Nullable ChangeOrigin origin) {
         ServedPartition partition = request.getPartition();
         request.awaitConfirmation(() -> {
             long highWatermark = partition.getRecords().getHighWatermark();
@@ -43,7 +43,7 @@ public final class LogAdministration {
                                     -1,
                                     producers.orElse(null));
                             request.awaitController(
-                                    requester == null ? change : change.withRequester(requester), respond);
+                                    origin == null ? change : change.withOrigin(origin), respond);
                         });
             }
         });

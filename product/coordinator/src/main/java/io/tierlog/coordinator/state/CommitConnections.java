@@ -96,11 +96,7 @@ public final class CommitConnections {
             OffsetCommitRequestData request,
             CommitSender sender,
             List<CommittedOffset> offsets) {
-        // An earlier coordinator may have had commits from any connection that was accepted before the load.
-        long minConnectionNanos =
-                group != null && group.isLoaded() && clock.getMonotonicNanos() - loadNanos < RETENTION_NANOS
-                        ? loadNanos
-                        : Long.MIN_VALUE;
+        long minConnectionNanos = getMinConnectionNanos(group);
         if (group != null && sender.producer() == null && request.generationIdOrMemberEpoch() >= 0) {
             Map<String, Long> connections = group.getMembership().getCommitConnections();
             if (sender.connectionNanos() < connections.getOrDefault(request.memberId(), minConnectionNanos)) {
@@ -119,6 +115,13 @@ public final class CommitConnections {
         }
     }
 
+    /** An earlier coordinator may have had requests from any connection that was accepted before the load. */
+    private long getMinConnectionNanos(@Nullable Group group) {
+        return group != null && group.isLoaded() && clock.getMonotonicNanos() - loadNanos < RETENTION_NANOS
+                ? loadNanos
+                : Long.MIN_VALUE;
+    }
+
     private void admitPartitions(Key key, long minConnectionNanos, List<CommittedOffset> offsets) {
         Entry existing = entries.get(key);
         // An entry is evicted before those of later commits.
@@ -131,12 +134,13 @@ public final class CommitConnections {
     }
 
     /** Records the connection of a deletion of offsets or of a group, or throws if its sender may have repeated it on a newer one. */
-    void admitDeletion(String groupId, CommitSender sender) {
+    void admitDeletion(@Nullable Group group, String groupId, CommitSender sender) {
         Key key = new Key(groupId, sender.name(), RequestKind.DELETION, sender.connectionNanos());
+        boolean precedesLoad = !entries.containsKey(key) && key.connectionNanos() < getMinConnectionNanos(group);
         Entry entry = Objects.requireNonNullElseGet(entries.get(key), Entry::new);
         // A client has one deletion of a group in flight, so its retry proves that it still uses the connection.
         entry.awaitsRetry = !entry.awaitsRetry
-                && !listEntriesAfter(key, key.connectionNanos()).isEmpty();
+                && (precedesLoad || !listEntriesAfter(key, key.connectionNanos()).isEmpty());
         storeEntry(key, entry, List.of());
         if (entry.awaitsRetry) {
             throw createRefusal(Errors.COORDINATOR_LOAD_IN_PROGRESS, groupId);

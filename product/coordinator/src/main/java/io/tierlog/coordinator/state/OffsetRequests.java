@@ -246,7 +246,7 @@ public final class OffsetRequests {
 
     public List<OffsetDeleteResponseTopic> deleteOffsets(
             String groupId, List<OffsetDeleteRequestTopic> topics, CommitSender sender) {
-        connections.admitDeletion(groupId, sender);
+        connections.admitDeletion(table.findGroup(groupId), groupId, sender);
         Group group = table.requireGroup(groupId);
         Set<String> subscribedTopics = group.getMembership()
                 .findSubscribedTopics()
@@ -288,7 +288,7 @@ public final class OffsetRequests {
 
     /** Like {@link AdminRequests#deleteGroup}, and also cancels the group's staged offsets. */
     public String deleteGroup(String groupId, CommitSender sender) {
-        connections.admitDeletion(groupId, sender);
+        connections.admitDeletion(table.findGroup(groupId), groupId, sender);
         AdminRequests.deleteGroup(table, groupId);
         stagedOffsets.cancelOffsets(groupId, stagedOffsets.listStagedPartitions(groupId).stream());
         return groupId;

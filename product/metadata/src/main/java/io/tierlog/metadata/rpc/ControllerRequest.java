@@ -27,11 +27,16 @@ import org.jspecify.annotations.Nullable;
 public sealed interface ControllerRequest<R> {
     /** Returns this request as one that a client has caused. */
     default ControllerRequest<R> withRequester(Requester requester) {
-        return new Attributed<>(requester, this);
+        return withOrigin(new ChangeOrigin(requester, null));
+    }
+
+    /** Like {@link #withRequester}. The controller refuses the request if a change since its arrival has superseded it. */
+    default ControllerRequest<R> withOrigin(ChangeOrigin origin) {
+        return new Attributed<>(origin.requester(), this, origin.arrival());
     }
 
     /** Has the effect and the result of {@code request}, and records its change in the audit log. */
-    record Attributed<R>(Requester requester, ControllerRequest<R> request) implements ControllerRequest<R> {}
+    record Attributed<R>(Requester requester, ControllerRequest<R> request, @AddedField ChangeOrigin.@Nullable Arrival arrival) implements ControllerRequest<R> {}
 
     /** Adds to the audit log what no request to the controller describes, such as denied attempts. */
     record RecordActions(List<AuditAction> actions) implements ControllerRequest<Done> {}

@@ -4,7 +4,6 @@ import io.tierlog.common.RequestException;
 import io.tierlog.metadata.MetadataImage;
 import io.tierlog.metadata.SettingDescription;
 import io.tierlog.metadata.Topic;
-import io.tierlog.metadata.access.Permissions;
 import io.tierlog.metadata.rpc.ControllerRequest;
 import io.tierlog.server.api.Duplicates;
 import io.tierlog.server.api.DurableChanges;
@@ -114,7 +113,7 @@ public final class AlterConfigsHandler {
             for (Alteration alteration : alterations) {
                 collector.addOperation(
                         () -> alterResource(
-                                context.getPermissions(),
+                                context,
                                 image,
                                 duplicates,
                                 alteration.resource(),
@@ -128,14 +127,14 @@ public final class AlterConfigsHandler {
     }
 
     private CompletableFuture<ControllerRequest.Done> alterResource(
-            Permissions permissions,
+            RequestContext context,
             MetadataImage image,
             Duplicates<Resource> duplicates,
             Resource resource,
             List<Change> changes,
             boolean replaceAll,
             boolean validateOnly) {
-        ConfigResources.requirePermission(permissions, resource.typeId(), resource.name(), AclOperation.ALTER_CONFIGS);
+        ConfigResources.requirePermission(context.getPermissions(), resource.typeId(), resource.name(), AclOperation.ALTER_CONFIGS);
         duplicates.requireUnique(resource);
         if (ConfigResources.requireSupportedType(resource.typeId()) == ConfigResource.Type.BROKER) {
             changes.forEach(AlterConfigsHandler::requireDeletion);
@@ -163,7 +162,7 @@ public final class AlterConfigsHandler {
         }
         return metadata.callController(new ControllerRequest.AlterTopicSettings(
                                 topic.topicId(), changedSettings, removedSettings, replaceAll, validateOnly)
-                        .withRequester(permissions.getRequester()))
+                        .withOrigin(context.getOrigin()))
                 .thenCompose(done -> {
                     Topic changedTopic = metadata.getImage().getTopic(topic.topicId());
                     // A replacement of all settings also sets cleanup.policy.

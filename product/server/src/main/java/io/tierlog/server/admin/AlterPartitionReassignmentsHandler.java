@@ -4,7 +4,7 @@ import io.tierlog.common.PartitionId;
 import io.tierlog.common.RequestException;
 import io.tierlog.metadata.MetadataImage;
 import io.tierlog.metadata.Topic;
-import io.tierlog.metadata.access.Requester;
+import io.tierlog.metadata.rpc.ChangeOrigin;
 import io.tierlog.metadata.rpc.ControllerRequest;
 import io.tierlog.server.api.ApiHandler;
 import io.tierlog.server.api.ImageQueries;
@@ -35,11 +35,11 @@ public final class AlterPartitionReassignmentsHandler implements ApiHandler<Alte
             RequestContext context, AlterPartitionReassignmentsRequest request) {
         RequestDeadline deadline = metadata.createDeadline(request.data().timeoutMs());
         return metadata.confirmImage(deadline)
-                .thenCompose(image -> reassignPartitions(context.getRequester(), image, request.data(), deadline));
+                .thenCompose(image -> reassignPartitions(context.getOrigin(), image, request.data(), deadline));
     }
 
     private CompletableFuture<AlterPartitionReassignmentsResponseData> reassignPartitions(
-            Requester requester,
+            ChangeOrigin origin,
             MetadataImage image,
             AlterPartitionReassignmentsRequestData request,
             RequestDeadline deadline) {
@@ -57,7 +57,7 @@ public final class AlterPartitionReassignmentsHandler implements ApiHandler<Alte
                 topicResult.partitions().add(result);
                 collector.addOperation(
                         () -> reassignPartition(
-                                requester,
+                                origin,
                                 ImageQueries.requireVisibleOrDeletedTopic(image, topic.name()),
                                 partition,
                                 request.allowReplicationFactorChange()),
@@ -68,7 +68,7 @@ public final class AlterPartitionReassignmentsHandler implements ApiHandler<Alte
     }
 
     private CompletableFuture<ControllerRequest.Done> reassignPartition(
-            Requester requester, Topic topic, ReassignablePartition partition, boolean allowFactorChange) {
+            ChangeOrigin origin, Topic topic, ReassignablePartition partition, boolean allowFactorChange) {
         PartitionId partitionId = ImageQueries.requirePartition(topic, partition.partitionIndex());
         int replicationFactor =
                 topic.partitions().get(partitionId.index()).state().getReplicationFactor();
@@ -81,6 +81,6 @@ public final class AlterPartitionReassignmentsHandler implements ApiHandler<Alte
                             .formatted(replicationFactor, partition.replicas().size()));
         }
         return metadata.callController(
-                new ControllerRequest.ReassignPartition(partitionId, partition.replicas()).withRequester(requester));
+                new ControllerRequest.ReassignPartition(partitionId, partition.replicas()).withOrigin(origin));
     }
 }

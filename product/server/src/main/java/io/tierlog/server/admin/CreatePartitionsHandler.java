@@ -1,7 +1,6 @@
 package io.tierlog.server.admin;
 
 import io.tierlog.metadata.MetadataImage;
-import io.tierlog.metadata.access.Permissions;
 import io.tierlog.metadata.rpc.ControllerRequest;
 import io.tierlog.server.api.ApiHandler;
 import io.tierlog.server.api.Duplicates;
@@ -33,11 +32,11 @@ public final class CreatePartitionsHandler implements ApiHandler<CreatePartition
             RequestContext context, CreatePartitionsRequest request) {
         RequestDeadline deadline = metadata.createDeadline(request.data().timeoutMs());
         return metadata.confirmImage(deadline)
-                .thenCompose(image -> createPartitions(context.getPermissions(), image, request.data(), deadline));
+                .thenCompose(image -> createPartitions(context, image, request.data(), deadline));
     }
 
     private CompletableFuture<CreatePartitionsResponseData> createPartitions(
-            Permissions permissions,
+            RequestContext context,
             MetadataImage image,
             CreatePartitionsRequestData request,
             RequestDeadline deadline) {
@@ -50,7 +49,7 @@ public final class CreatePartitionsHandler implements ApiHandler<CreatePartition
             response.results().add(result);
             collector.addOperation(
                     () -> {
-                        permissions.requireTopic(topic.name(), AclOperation.ALTER);
+                        context.getPermissions().requireTopic(topic.name(), AclOperation.ALTER);
                         duplicates.requireUnique(topic.name());
                         // The partition count of the offsets topic determines the coordinator of every group.
                         ImageQueries.requireUserTopic(topic.name(), "add partitions to");
@@ -65,7 +64,7 @@ public final class CreatePartitionsHandler implements ApiHandler<CreatePartition
                                         topic.count(),
                                         assignments,
                                         request.validateOnly())
-                                .withRequester(permissions.getRequester()));
+                                .withOrigin(context.getOrigin()));
                     },
                     (code, message) -> result.setErrorCode(code).setErrorMessage(message));
         }

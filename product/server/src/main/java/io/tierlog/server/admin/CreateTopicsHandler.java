@@ -4,7 +4,7 @@ import io.tierlog.common.KeyedEntries;
 import io.tierlog.common.RequestException;
 import io.tierlog.metadata.SettingDescription;
 import io.tierlog.metadata.TopicConfig;
-import io.tierlog.metadata.access.Requester;
+import io.tierlog.metadata.rpc.ChangeOrigin;
 import io.tierlog.metadata.rpc.ControllerRequest;
 import io.tierlog.metadata.rpc.ControllerRequest.CreatedTopic;
 import io.tierlog.server.api.ApiHandler;
@@ -64,7 +64,7 @@ public final class CreateTopicsHandler implements ApiHandler<CreateTopicsRequest
                             context.getPermissions().requireTopic(topic.name(), AclOperation.CREATE);
                         }
                         duplicates.requireUnique(topic.name());
-                        return createTopic(context.getRequester(), topic, data.validateOnly(), deadline);
+                        return createTopic(context.getOrigin(), topic, data.validateOnly(), deadline);
                     },
                     created -> describeTopic(result, created, data.validateOnly(), sharedConfigs),
                     (code, message) -> result.setErrorCode(code).setErrorMessage(message));
@@ -75,7 +75,7 @@ public final class CreateTopicsHandler implements ApiHandler<CreateTopicsRequest
     }
 
     private CompletableFuture<CreatedTopic> createTopic(
-            Requester requester, CreatableTopic topic, boolean validateOnly, RequestDeadline deadline) {
+            ChangeOrigin origin, CreatableTopic topic, boolean validateOnly, RequestDeadline deadline) {
         ImageQueries.requireUserTopic(topic.name(), "create");
         SortedMap<String, String> settings = new TreeMap<>();
         topic.configs()
@@ -89,7 +89,7 @@ public final class CreateTopicsHandler implements ApiHandler<CreateTopicsRequest
                 settings,
                 validateOnly);
         return metadata.confirmImage(deadline)
-                .thenCompose(_ -> metadata.callController(creation.withRequester(requester)));
+                .thenCompose(_ -> metadata.callController(creation.withOrigin(origin)));
     }
 
     private static List<List<Integer>> orderAssignments(CreatableTopic topic) {

@@ -6,8 +6,7 @@ import io.tierlog.common.LogPosition;
 import io.tierlog.common.PartitionId;
 import io.tierlog.common.RequestException;
 import io.tierlog.metadata.MetadataImage;
-import io.tierlog.metadata.access.Permissions;
-import io.tierlog.metadata.access.Requester;
+import io.tierlog.metadata.rpc.ChangeOrigin;
 import io.tierlog.server.api.ApiHandler;
 import io.tierlog.server.api.ImageQueries;
 import io.tierlog.server.api.RequestContext;
@@ -40,11 +39,11 @@ public final class DeleteRecordsHandler implements ApiHandler<DeleteRecordsReque
     public CompletableFuture<DeleteRecordsResponseData> handleRequest(
             RequestContext context, DeleteRecordsRequest request) {
         return metadata.refreshImage()
-                .thenCompose(image -> deleteRecords(context.getPermissions(), image, request.data()));
+                .thenCompose(image -> deleteRecords(context, image, request.data()));
     }
 
     private CompletableFuture<DeleteRecordsResponseData> deleteRecords(
-            Permissions permissions, MetadataImage image, DeleteRecordsRequestData request) {
+            RequestContext context, MetadataImage image, DeleteRecordsRequestData request) {
         DeleteRecordsResponseData response = new DeleteRecordsResponseData();
         ResponseCollector collector = new ResponseCollector(metadata.getEventLoop());
         List<DeleteRecordsTopicResult> topicResults = new ArrayList<>();
@@ -58,9 +57,9 @@ public final class DeleteRecordsHandler implements ApiHandler<DeleteRecordsReque
                 results.add(result);
                 collector.addOperation(
                         () -> {
-                            permissions.requireTopic(topic.name(), AclOperation.DELETE);
+                            context.getPermissions().requireTopic(topic.name(), AclOperation.DELETE);
                             return deletePartitionRecords(
-                                    permissions.getRequester(), image, topic.name(), partition, request.timeoutMs());
+                                    context.getOrigin(), image, topic.name(), partition, request.timeoutMs());
                         },
                         result::setLowWatermark,
                         (code, _) -> result.setErrorCode(code).setLowWatermark(-1));
@@ -77,7 +76,7 @@ public final class DeleteRecordsHandler implements ApiHandler<DeleteRecordsReque
     }
 
     private CompletableFuture<Long> deletePartitionRecords(
-            Requester requester,
+            ChangeOrigin origin,
             MetadataImage image,
             String topicName,
             DeleteRecordsPartition partition,
@@ -89,6 +88,6 @@ public final class DeleteRecordsHandler implements ApiHandler<DeleteRecordsReque
                     Errors.OFFSET_OUT_OF_RANGE, "offset=%d is negative".formatted(partition.offset()));
         }
         return logService.deleteRecords(
-                partitionId, LogPosition.NO_EPOCH, partition.offset(), Math.max(0, timeoutMs), requester);
+                partitionId, LogPosition.NO_EPOCH, partition.offset(), Math.max(0, timeoutMs), origin);
     }
 }

@@ -52,7 +52,7 @@ public final class DeleteTopicsHandler implements ApiHandler<DeleteTopicsRequest
                         result.setName(topic.name())
                                 .setTopicId(ImageQueries.convertToKafkaId(topic.getClientTopicId()));
                         return metadata.callController(new ControllerRequest.DeleteTopic(topic.topicId())
-                                .withRequester(context.getRequester()));
+                                .withOrigin(context.getOrigin()));
                     }),
                     (code, message) -> result.setErrorCode(code).setErrorMessage(message));
             results.add(result);

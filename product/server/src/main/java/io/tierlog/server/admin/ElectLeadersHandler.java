@@ -4,7 +4,7 @@ import io.tierlog.common.PartitionId;
 import io.tierlog.common.RequestException;
 import io.tierlog.metadata.MetadataImage;
 import io.tierlog.metadata.PartitionState;
-import io.tierlog.metadata.access.Requester;
+import io.tierlog.metadata.rpc.ChangeOrigin;
 import io.tierlog.metadata.rpc.ControllerRequest;
 import io.tierlog.server.api.ApiHandler;
 import io.tierlog.server.api.ImageQueries;
@@ -36,11 +36,11 @@ public final class ElectLeadersHandler implements ApiHandler<ElectLeadersRequest
             RequestContext context, ElectLeadersRequest request) {
         RequestDeadline deadline = metadata.createDeadline(request.data().timeoutMs());
         return metadata.confirmImage(deadline)
-                .thenCompose(image -> electLeaders(context.getRequester(), image, request.data(), deadline));
+                .thenCompose(image -> electLeaders(context.getOrigin(), image, request.data(), deadline));
     }
 
     private CompletableFuture<ElectLeadersResponseData> electLeaders(
-            Requester requester, MetadataImage image, ElectLeadersRequestData request, RequestDeadline deadline) {
+            ChangeOrigin origin, MetadataImage image, ElectLeadersRequestData request, RequestDeadline deadline) {
         ElectLeadersResponseData response = new ElectLeadersResponseData();
         ResponseCollector collector = new ResponseCollector(metadata.getEventLoop());
         for (ElectLeadersRequestData.TopicPartitions topic :
@@ -53,7 +53,7 @@ public final class ElectLeadersHandler implements ApiHandler<ElectLeadersRequest
                 topicResult.partitionResult().add(result);
                 collector.addOperation(
                         () -> electLeader(
-                                requester,
+                                origin,
                                 ImageQueries.requirePartition(
                                         ImageQueries.requireVisibleOrDeletedTopic(image, topic.topic()), index),
                                 request.electionType()),
@@ -64,14 +64,14 @@ public final class ElectLeadersHandler implements ApiHandler<ElectLeadersRequest
     }
 
     private CompletableFuture<ControllerRequest.Done> electLeader(
-            Requester requester, PartitionId partitionId, byte electionType) {
+            ChangeOrigin origin, PartitionId partitionId, byte electionType) {
         if (electionType != ElectionType.PREFERRED.value) {
             throw new RequestException(
                     Errors.POLICY_VIOLATION,
                     "Tierlog offers only preferred elections, since an unclean one loses acknowledged records; see 'tierlog partition recover'");
         }
         return metadata.callController(
-                new ControllerRequest.ElectPreferredLeader(partitionId).withRequester(requester));
+                new ControllerRequest.ElectPreferredLeader(partitionId).withOrigin(origin));
     }
 
     /** Returns the partitions that their preferred replica does not lead. */

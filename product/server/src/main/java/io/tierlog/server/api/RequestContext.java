@@ -7,6 +7,7 @@ import io.tierlog.common.io.Futures;
 import io.tierlog.metadata.BrokerRegistration;
 import io.tierlog.metadata.access.Permissions;
 import io.tierlog.metadata.access.Requester;
+import io.tierlog.metadata.rpc.ChangeOrigin;
 import io.tierlog.server.network.ClientConnection;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -20,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param clientConnection used only on its shard; null for a request that a reader has forwarded
  * @param connectionNanos when the client's connection was accepted, here or by a reader, on this node's monotonic clock
  * @param appliedListener see {@link ClientConnection#createAppliedListener}
+ * @param arrival set for an administrative change
  */
 public record RequestContext(
         RequestHeader header,
@@ -27,14 +29,20 @@ public record RequestContext(
         @Nullable Permissions grantedPermissions,
         EventLoop loop,
         long connectionNanos,
-        Runnable appliedListener) {
+        Runnable appliedListener,
+        ChangeOrigin.@Nullable Arrival arrival) {
     public RequestContext(
             RequestHeader header,
             ClientConnection connection,
             @Nullable Permissions permissions,
             EventLoop loop,
             Runnable appliedListener) {
-        this(header, connection, permissions, loop, connection.getAcceptNanos(), appliedListener);
+        this(header, connection, permissions, loop, connection.getAcceptNanos(), appliedListener, null);
+    }
+
+    public RequestContext withArrival(ChangeOrigin.Arrival newArrival) {
+        return new RequestContext(
+                header, clientConnection, grantedPermissions, loop, connectionNanos, appliedListener, newArrival);
     }
 
     public ClientConnection connection() {
@@ -69,6 +77,10 @@ public record RequestContext(
 
     public Requester getRequester() {
         return getPermissions().getRequester();
+    }
+
+    public ChangeOrigin getOrigin() {
+        return new ChangeOrigin(getRequester(), arrival);
     }
 
     public short getVersion() {

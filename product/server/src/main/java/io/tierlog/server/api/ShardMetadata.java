@@ -5,10 +5,13 @@ import io.tierlog.common.io.Clock;
 import io.tierlog.common.io.EventLoop;
 import io.tierlog.common.io.Timer;
 import io.tierlog.metadata.MetadataImage;
+import io.tierlog.metadata.rpc.ChangeOrigin;
 import io.tierlog.metadata.rpc.ControllerClient;
 import io.tierlog.metadata.rpc.ControllerRequest;
+import io.tierlog.server.network.ClientConnection;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 
@@ -66,6 +69,20 @@ public final class ShardMetadata {
     /** Returns an image with everything that was committed before the call, or fails like {@link #callController}. */
     public CompletableFuture<MetadataImage> confirmImage() {
         return callController(new ControllerRequest.ReadBarrier()).thenApply(_ -> getImage());
+    }
+
+    /** Completes with the arrival of the running request of {@code connection} after {@link ClientConnection#probeClient}. */
+    public CompletableFuture<ChangeOrigin.Arrival> probeClient(ClientConnection connection) {
+        CompletableFuture<ChangeOrigin.Arrival> result = new CompletableFuture<>();
+        loop.handleCompletion(
+                connection.probeClient(),
+                // Cluster time is never faster than the monotonic clock, so the difference is a lower bound too.
+                arrivalNanos -> result.complete(new ChangeOrigin.Arrival(
+                        connection.getAcceptNanos(),
+                        getImage().clusterTimeMs()
+                                - TimeUnit.NANOSECONDS.toMillis(clock.getMonotonicNanos() - arrivalNanos))),
+                result::completeExceptionally);
+        return result;
     }
 
     public RequestDeadline createDeadline(int timeoutMs) {

@@ -63,6 +63,7 @@ public final class ClientConnection {
     private final ConnectionMemory memory;
     private final ConnectionProgress progress;
     private final ConnectionProbe probe;
+    private final InputArrival inputArrival;
     private final boolean external;
     private final long acceptNanos;
     private final ShardAffinity affinity = new ShardAffinity();
@@ -75,6 +76,8 @@ public final class ClientConnection {
     private State state = State.OPEN;
     private long startedRequestCount;
     private int lastFrameBytes;
+    private long lastArrivalNanos;
+    private long previousArrivalNanos;
     private boolean paced;
     private boolean flushScheduled;
     private boolean throttled;
@@ -86,6 +89,8 @@ public final class ClientConnection {
     ClientConnection(Channel channel, InetSocketAddress remoteAddress, boolean external, ListenerShard shard) {
         this.external = external;
         this.acceptNanos = shard.getClock().getMonotonicNanos();
+        this.lastArrivalNanos = acceptNanos;
+        this.inputArrival = new InputArrival(acceptNanos);
         this.channel = channel;
         this.remoteAddress = remoteAddress;
         this.shard = shard;
@@ -201,13 +206,16 @@ public final class ClientConnection {
     }
 
     /**
-     * Completes once the client is known to wait for the running request, and fails if it has closed the connection. For any
-     * thread, and at most once for a request, which must be incomplete and not Produce.
+     * Completes with the earliest monotonic time at which the running request can have arrived, once the client's socket is known
+     * to be open, and fails if it is closed. For any thread, and at most once for a request, which must be incomplete and not Produce.
      */
-    public CompletableFuture<Boolean> probeClient() {
+    public CompletableFuture<Long> probeClient() {
         CompletableFuture<Boolean> result = new CompletableFuture<>();
-        channel.eventLoop().execute(() -> probe.startProbe(lastFrameBytes, result));
-        return result;
+        // The byte belongs to the next response. A commit that runs beside earlier ones relies on the probe of the first.
+        channel.eventLoop()
+                .execute(() -> probe.startProbe(ConnectionProbe.canProbe(lastFrameBytes) && exchanges.size() == 1, result));
+        // Without a probe, the network may have delayed the request ever since the previous one.
+        return result.thenApply(_ -> ConnectionProbe.canProbe(lastFrameBytes) ? lastArrivalNanos : previousArrivalNanos);
     }
 
     /**
@@ -432,6 +440,8 @@ public final class ClientConnection {
 
     private void startRequest(int frameBytes, boolean isSlowProduce) {
         lastFrameBytes = frameBytes;
+        previousArrivalNanos = lastArrivalNanos;
+        lastArrivalNanos = inputArrival.getArrivalNanos();
         boolean isProduce = frames.isProduceFrame();
         int reservedBytes = Math.min(frameBytes, admission.getReservedBytes());
         ByteBuf frame = frames.takeFrame(frameBytes);
@@ -470,6 +480,9 @@ public final class ClientConnection {
     private void setReading(boolean enabled) {
         if (reading != enabled && !isClosed()) {
             reading = enabled;
+            if (enabled) {
+                inputArrival.recordResumedReading(shard.getClock().getMonotonicNanos());
+            }
             channel.config().setAutoRead(enabled);
         }
     }
@@ -535,6 +548,9 @@ public final class ClientConnection {
 
         @Override
         public void channelRead(ChannelHandlerContext context, Object message) {
+            if (!frames.hasInput()) {
+                inputArrival.recordFirstRead(shard.getProcessor().getPollNanos());
+            }
             frames.addInput((ByteBuf) message);
             if (isClosed()) {
                 discardInput();
@@ -553,6 +569,9 @@ public final class ClientConnection {
             progress.recordProgress();
             if (state != State.OPEN) {
                 return;
+            }
+            if (reading && !frames.hasInput()) {
+                inputArrival.recordDrain();
             }
             if (!session.isAuthenticated()) {
                 shard.getPendingLogins().recordProgress(channel);

@@ -35,12 +35,16 @@ final class ConnectionProbe {
         this.expiryNanos = clock.getMonotonicNanos();
     }
 
-    /** Completes {@code result} if the client's socket is open, and otherwise fails it. The request must be the only one in flight. */
-    void startProbe(int requestBytes, CompletableFuture<Boolean> result) {
+    static boolean canProbe(int requestBytes) {
+        return requestBytes <= MAX_REQUEST_BYTES;
+    }
+
+    /** Completes {@code result} if the client's socket is open, and otherwise fails it. Without {@code sendsByte}, it detects only a close that has arrived. */
+    void startProbe(boolean sendsByte, CompletableFuture<Boolean> result) {
         long startNanos = clock.getMonotonicNanos();
         if (!channel.isActive()) {
             failProbe(result);
-        } else if (startNanos - expiryNanos < 0 || requestBytes > MAX_REQUEST_BYTES) {
+        } else if (startNanos - expiryNanos < 0 || !sendsByte) {
             result.complete(true);
         } else {
             hasSentFirstByte = true;

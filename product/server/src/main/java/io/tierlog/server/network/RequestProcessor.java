@@ -15,4 +15,12 @@ public interface RequestProcessor {
     default boolean isReady() {
         return true;
     }
+
+    /**
+     * Returns a monotonic time since which the event loop has read every socket that had input, unless reading was turned off. A
+     * processor without administrative changes returns 0.
+     */
+    default long getPollNanos() {
+        return 0;
+    }
 }

@@ -7,7 +7,7 @@ import io.tierlog.metadata.MetadataImage;
 import io.tierlog.metadata.PendingDeletion;
 import io.tierlog.metadata.TailStream;
 import io.tierlog.metadata.Topic;
-import io.tierlog.metadata.access.Requester;
+import io.tierlog.metadata.rpc.ChangeOrigin;
 import io.tierlog.metadata.rpc.ControllerRequest;
 import io.tierlog.metadata.wire.NullComponents;
 import io.tierlog.server.api.ImageQueries;
@@ -29,12 +29,12 @@ final class DeletionOperations {
 
     private final ShardMetadata metadata;
     private final LogService logService;
-    private final Requester requester;
+    private final ChangeOrigin origin;
 
-    DeletionOperations(ShardMetadata metadata, LogService logService, Requester requester) {
+    DeletionOperations(ShardMetadata metadata, LogService logService, ChangeOrigin origin) {
         this.metadata = metadata;
         this.logService = logService;
-        this.requester = requester;
+        this.origin = origin;
     }
 
     CompletableFuture<?> handleRequest(OperatorRequest<?> request) {
@@ -136,7 +136,7 @@ final class DeletionOperations {
     }
 
     private CompletableFuture<Boolean> sendChange(ControllerRequest<?> request) {
-        return metadata.callController(request.withRequester(requester)).thenApply(_ -> true);
+        return metadata.callController(request.withOrigin(origin)).thenApply(_ -> true);
     }
 
     /** Returns the visible topic {@code name} first, and then the deleted ones, from the most recent deletion on. */

@@ -1,9 +1,10 @@
 package io.tierlog.server.operator;
 
-import io.tierlog.common.io.EventLoop;
 import io.tierlog.common.io.Worker;
 import io.tierlog.metadata.access.Permissions;
+import io.tierlog.metadata.rpc.ChangeOrigin;
 import io.tierlog.server.api.FutureExchange;
+import io.tierlog.server.api.ShardMetadata;
 import io.tierlog.server.network.ClientConnection;
 import io.tierlog.server.network.Exchange;
 import io.tierlog.server.network.ResponseWriter;
@@ -11,23 +12,25 @@ import io.tierlog.server.security.AccessRules;
 import java.nio.ByteBuffer;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.apache.kafka.common.message.RequestHeaderData;
 import org.apache.kafka.common.protocol.ByteBufferAccessor;
+import org.jspecify.annotations.Nullable;
 
 /** Decodes and authorizes the operator requests of one shard, and encodes their results. */
 public final class OperatorDispatcher {
     /** Answers an authorized request, on the shard. */
     public interface Handler {
-        CompletableFuture<?> handleRequest(Permissions permissions, OperatorRequest<?> request);
+        CompletableFuture<?> handleRequest(Permissions permissions, ChangeOrigin origin, OperatorRequest<?> request);
     }
 
-    private final EventLoop loop;
+    private final ShardMetadata metadata;
     private final Handler handler;
     private final Worker worker;
     private final boolean requiresAuthentication;
 
-    public OperatorDispatcher(EventLoop loop, Handler handler, Worker worker, boolean requiresAuthentication) {
-        this.loop = loop;
+    public OperatorDispatcher(ShardMetadata metadata, Handler handler, Worker worker, boolean requiresAuthentication) {
+        this.metadata = metadata;
         this.handler = handler;
         this.worker = worker;
         this.requiresAuthentication = requiresAuthentication;
@@ -41,7 +44,7 @@ public final class OperatorDispatcher {
         request.get(body);
         return new FutureExchange(
                 connection,
-                loop,
+                metadata.getEventLoop(),
                 header.correlationId(),
                 false,
                 // The description of a large cluster takes too long to encode on a shard.
@@ -61,9 +64,11 @@ public final class OperatorDispatcher {
                 AccessRules.authorizeOperatorRequest(permissions, operation);
             }
         });
+        Function<ChangeOrigin.@Nullable Arrival, CompletableFuture<?>> operation = arrival ->
+                handler.handleRequest(permissions, new ChangeOrigin(permissions.getRequester(), arrival), request);
         return isChange(request)
-                ? connection.probeClient().thenComposeAsync(_ -> handler.handleRequest(permissions, request), loop)
-                : handler.handleRequest(permissions, request);
+                ? metadata.probeClient(connection).thenCompose(operation::apply)
+                : operation.apply(null);
     }
 
     private static boolean isChange(OperatorRequest<?> request) {

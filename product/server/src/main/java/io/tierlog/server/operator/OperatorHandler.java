@@ -8,7 +8,7 @@ import io.tierlog.common.io.Worker;
 import io.tierlog.metadata.MetadataImage;
 import io.tierlog.metadata.Topic;
 import io.tierlog.metadata.access.Permissions;
-import io.tierlog.metadata.access.Requester;
+import io.tierlog.metadata.rpc.ChangeOrigin;
 import io.tierlog.metadata.rpc.ControllerRequest;
 import io.tierlog.server.api.ImageQueries;
 import io.tierlog.server.api.ResponseCollector;
@@ -47,8 +47,7 @@ public final class OperatorHandler implements OperatorDispatcher.Handler {
     }
 
     @Override
-    public CompletableFuture<?> handleRequest(Permissions permissions, OperatorRequest<?> request) {
-        Requester requester = permissions.getRequester();
+    public CompletableFuture<?> handleRequest(Permissions permissions, ChangeOrigin origin, OperatorRequest<?> request) {
         return switch (request) {
             case OperatorRequest.ConfirmMetadata _ -> metadata.confirmImage().thenApply(_ -> true);
             case OperatorRequest.UndeleteTopic _,
@@ -57,7 +56,7 @@ public final class OperatorHandler implements OperatorDispatcher.Handler {
                     OperatorRequest.FindRetainedOffsets _,
                     OperatorRequest.CreateHold _,
                     OperatorRequest.DeleteHold _ ->
-                new DeletionOperations(metadata, logService, requester).handleRequest(request);
+                new DeletionOperations(metadata, logService, origin).handleRequest(request);
             case OperatorRequest.ListHolds _ ->
                 metadata.refreshImage().thenCompose(image -> worker.submit(() -> HoldList.fromImage(image)));
             case OperatorRequest.ReadRecentAuditEvents _ ->
@@ -82,18 +81,18 @@ public final class OperatorHandler implements OperatorDispatcher.Handler {
             case OperatorRequest.PreviewRetention preview ->
                 new InspectionOperations(metadata, logService).previewRetention(permissions, preview);
             case OperatorRequest.EnableDeletion _ ->
-                metadata.callConfirmedController(new ControllerRequest.EnableDeletion().withRequester(requester))
+                metadata.callConfirmedController(new ControllerRequest.EnableDeletion().withOrigin(origin))
                         .thenApply(_ -> true);
             case OperatorRequest.DescribePlacement _ ->
                 metadata.confirmImage()
                         .thenCompose(image -> worker.submit(() -> PlacementDescription.describeImage(image)));
             case OperatorRequest.SetBrokerDrained(int brokerId, boolean drained) ->
                 metadata.callConfirmedController(
-                                new ControllerRequest.SetBrokerDrained(brokerId, drained).withRequester(requester))
+                                new ControllerRequest.SetBrokerDrained(brokerId, drained).withOrigin(origin))
                         .thenApply(_ -> true);
             case OperatorRequest.UnregisterBroker(int brokerId) ->
                 metadata.callConfirmedController(
-                                new ControllerRequest.UnregisterBroker(brokerId).withRequester(requester))
+                                new ControllerRequest.UnregisterBroker(brokerId).withOrigin(origin))
                         .thenApply(_ -> true);
             case OperatorRequest.DescribeCopies(String topic, int partitionIndex) ->
                 callForPartition(topic, partitionIndex, ControllerRequest.DescribeCopies::new);
@@ -107,21 +106,21 @@ public final class OperatorHandler implements OperatorDispatcher.Handler {
                                         Boolean.TRUE.equals(recover.provenOnly()),
                                         Boolean.TRUE.equals(recover.keepUnproven()),
                                         Boolean.TRUE.equals(recover.skipUnreadable()))
-                                .withRequester(requester));
+                                .withOrigin(origin));
             case OperatorRequest.DiscardObject(String topic, int partitionIndex, long startOffset, long endOffset) ->
                 callForPartition(
                                 topic,
                                 partitionIndex,
                                 partitionId -> new ControllerRequest.DiscardObject(
                                                 partitionId, new OffsetRange(startOffset, endOffset))
-                                        .withRequester(requester))
+                                        .withOrigin(origin))
                         .thenApply(_ -> true);
             case OperatorRequest.DiscardTail(String topic, int partitionIndex, boolean validateOnly) ->
                 callForPartition(
                         topic,
                         partitionIndex,
                         partitionId ->
-                                new ControllerRequest.DiscardTail(partitionId, validateOnly).withRequester(requester));
+                                new ControllerRequest.DiscardTail(partitionId, validateOnly).withOrigin(origin));
             case OperatorRequest.ListRetainedFiles list -> export.listFiles(permissions, list);
             case OperatorRequest.ReadRetainedFile read -> export.readChunk(permissions, read);
         };

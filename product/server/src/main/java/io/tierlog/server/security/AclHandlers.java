@@ -5,7 +5,7 @@ import io.tierlog.metadata.MetadataImage;
 import io.tierlog.metadata.MetadataLimits;
 import io.tierlog.metadata.access.AccessPolicy;
 import io.tierlog.metadata.access.AclEntry;
-import io.tierlog.metadata.access.Requester;
+import io.tierlog.metadata.rpc.ChangeOrigin;
 import io.tierlog.metadata.rpc.ControllerRequest;
 import io.tierlog.server.api.DurableChanges;
 import io.tierlog.server.api.RequestContext;
@@ -71,7 +71,7 @@ public final class AclHandlers {
             collector.addOperation(
                     () -> metadata.callConfirmedController(
                                     new ControllerRequest.AlterAcls(List.of(convertToEntry(creation)), List.of())
-                                            .withRequester(context.getRequester()))
+                                            .withOrigin(context.getOrigin()))
                             .thenCompose(done -> creation.permissionType() == AclPermissionType.DENY.code()
                                     ? DurableChanges.awaitSnapshot(metadata)
                                     : CompletableFuture.completedFuture(done)),
@@ -102,7 +102,7 @@ public final class AclHandlers {
                                     -selectCandidates(image, filter).size());
                             List<AclEntry> acls = findBindings(image, filter);
                             matchCount.addAndGet(acls.size());
-                            return removeBindings(context.getRequester(), acls);
+                            return removeBindings(context.getOrigin(), acls);
                         },
                         acls -> acls.forEach(acl -> result.matchingAcls()
                                 .add(DeleteAclsResponse.matchingAcl(convertToBinding(acl), ApiError.NONE))),
@@ -112,13 +112,13 @@ public final class AclHandlers {
         });
     }
 
-    private CompletableFuture<List<AclEntry>> removeBindings(Requester requester, List<AclEntry> acls) {
+    private CompletableFuture<List<AclEntry>> removeBindings(ChangeOrigin origin, List<AclEntry> acls) {
         CompletableFuture<?> removal = CompletableFuture.completedFuture(true);
         for (int start = 0; start < acls.size(); start += MetadataLimits.MAX_ACLS_PER_REQUEST) {
             List<AclEntry> part =
                     acls.subList(start, Math.min(acls.size(), start + MetadataLimits.MAX_ACLS_PER_REQUEST));
             removal = removal.thenCompose(_ -> metadata.callController(
-                    new ControllerRequest.AlterAcls(List.of(), List.copyOf(part)).withRequester(requester)));
+                    new ControllerRequest.AlterAcls(List.of(), List.copyOf(part)).withOrigin(origin)));
         }
         // A request without a match waits too, because it may repeat a removal that is not durable yet.
         return removal.thenCompose(_ -> DurableChanges.awaitSnapshot(metadata)).thenApply(_ -> acls);

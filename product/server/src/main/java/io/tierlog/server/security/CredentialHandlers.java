@@ -5,9 +5,9 @@ import io.tierlog.common.config.ClusterSecret;
 import io.tierlog.metadata.MetadataLimits;
 import io.tierlog.metadata.access.AccessControl;
 import io.tierlog.metadata.access.AccessPolicy;
-import io.tierlog.metadata.access.Requester;
 import io.tierlog.metadata.access.ScramCredential;
 import io.tierlog.metadata.access.ScramIdentity;
+import io.tierlog.metadata.rpc.ChangeOrigin;
 import io.tierlog.metadata.rpc.ControllerRequest;
 import io.tierlog.server.api.DurableChanges;
 import io.tierlog.server.api.RequestContext;
@@ -76,7 +76,7 @@ public final class CredentialHandlers {
             response.results().add(result);
             collector.addOperation(
                     () -> applyChanges(
-                            context.getRequester(),
+                            context.getOrigin(),
                             changes.stream().map(Supplier::get).toList()),
                     (code, message) -> result.setErrorCode(code).setErrorMessage(message));
         });
@@ -84,7 +84,7 @@ public final class CredentialHandlers {
     }
 
     private CompletableFuture<ControllerRequest.Done> applyChanges(
-            Requester requester, List<ControllerRequest.AlterScramCredential> changes) {
+            ChangeOrigin origin, List<ControllerRequest.AlterScramCredential> changes) {
         if (changes.stream()
                         .map(ControllerRequest.AlterScramCredential::identity)
                         .distinct()
@@ -96,7 +96,7 @@ public final class CredentialHandlers {
             CompletableFuture<ControllerRequest.Done> result =
                     CompletableFuture.completedFuture(new ControllerRequest.Done());
             for (var change : changes) {
-                result = result.thenCompose(_ -> metadata.callController(change.withRequester(requester)));
+                result = result.thenCompose(_ -> metadata.callController(change.withOrigin(origin)));
             }
             boolean revokesCredential = changes.stream()
                     .anyMatch(change -> image.accessControl().credentials().containsKey(change.identity()));

@@ -70,7 +70,7 @@ public final class QuotaHandlers {
             response.entries().add(result);
             collector.addOperation(
                     () -> metadata.callConfirmedController(
-                            convertEntry(entry, request.data().validateOnly()).withRequester(context.getRequester())),
+                            convertEntry(entry, request.data().validateOnly()).withOrigin(context.getOrigin())),
                     (code, message) -> result.setErrorCode(code).setErrorMessage(message));
         }
         return collector.completeWith(response);

@@ -87,7 +87,7 @@ class AbandonedChangeTest {
         assertThat(admin.listTopics().names().get()).contains("deleted");
     }
 
-    /** KafkaJS, librdkafka's {@code request_timeout} and proxies keep the connection of a request that has timed out. */
+    /** The network delays the request, and its client keeps the connection after the timeout. The broker sees a new request. */
     @Test
     @ExpectedFailure("A delayed deletion on a connection that stays open removes the re-created topic")
     void keepsARecreatedTopicAfterADelayedDeletionOnAnOpenConnection() throws Exception {
@@ -111,9 +111,6 @@ class AbandonedChangeTest {
     }
 
     @Test
-    @ExpectedFailure(
-            value = "A reset of a group's offsets takes effect after its client has closed the connection",
-            timingDependent = true)
     void dropsResetOfGroupOffsets() throws Exception {
         createTopic("consumed");
         TopicPartition partition = new TopicPartition("consumed", 0);
@@ -138,7 +135,7 @@ class AbandonedChangeTest {
                 .get()
                 .get(partition)
                 .offset();
-        assertPromise(() -> assertThat(offset).isEqualTo(100));
+        assertThat(offset).isEqualTo(100);
     }
 
     private static void sendAbandonedFrame(byte[] frame) throws Exception {

@@ -50,7 +50,7 @@ public final class RawConnection implements AutoCloseable {
         return receiveResponse();
     }
 
-    void sendRequest(ApiMessage request, int version) throws IOException {
+    public void sendRequest(ApiMessage request, int version) throws IOException {
         if (!(request instanceof ProduceRequestData produce && produce.acks() == 0)) {
             pendingHeaders.addLast(createHeader(request, version, nextCorrelationId));
         }
@@ -59,7 +59,7 @@ public final class RawConnection implements AutoCloseable {
 
     /** Reads the response to the oldest unanswered request, and checks its correlation id and its length. */
     @SuppressWarnings({"unchecked", "TypeParameterUnusedInFormals"})
-    <R extends ApiMessage> R receiveResponse() throws IOException {
+    public <R extends ApiMessage> R receiveResponse() throws IOException {
         ByteBuffer frame = receiveFrame();
         RequestHeader header = pendingHeaders.removeFirst();
         ResponseHeader responseHeader =

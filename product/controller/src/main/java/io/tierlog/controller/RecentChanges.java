@@ -1,0 +1,132 @@
+package io.tierlog.controller;
+
+import io.tierlog.common.PartitionId;
+import io.tierlog.common.RequestException;
+import io.tierlog.metadata.MetadataImage;
+import io.tierlog.metadata.Topic;
+import io.tierlog.metadata.rpc.ChangeOrigin.Arrival;
+import io.tierlog.metadata.rpc.ControllerRequest;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.SequencedMap;
+import java.util.UUID;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.apache.kafka.common.protocol.Errors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Refuses an administrative change that has waited in a broker while another connection changed the same resource. Its client
+ * may have timed out, so it could undo later changes. Serves one leadership, and is owned by the controller's loop.
+ */
+final class RecentChanges {
+    /** Exceeds the error of an arrival time. Changes that are this close count as concurrent, and either order is valid. */
+    private static final long TOLERANCE_MS = 1000;
+
+    private static final int MAX_RESOURCE_COUNT = 100_000;
+
+    /** A topic is identified by its name, because a delayed request resolves the name to the re-created topic. */
+    private record TopicResource(String name) {}
+
+    private record PartitionResource(String topicName, int index) {}
+
+    private record HoldResource(String name) {}
+
+    private record BrokerResource(int brokerId) {}
+
+    private record UserResource(String name) {}
+
+    private record LastChange(long clusterTimeMs, @Nullable Long connectionId) {}
+
+    private final SequencedMap<Object, LastChange> changesByResource = new LinkedHashMap<>();
+
+    /** No change that is missing from {@link #changesByResource} has a later cluster time. */
+    private long unknownChangeTimeMs;
+
+    /** {@code startTimeMs} is the cluster time of the last entry of the previous leaderships. */
+    RecentChanges(long startTimeMs) {
+        this.unknownChangeTimeMs = startTimeMs;
+    }
+
+    /** Returns the result of {@code decision}, unless {@code request} is superseded. {@code image} precedes the decision. */
+    Object decideRequest(MetadataImage image, ControllerRequest<?> request, Supplier<Object> decision) {
+        if (!(request instanceof ControllerRequest.Attributed<?> attributed)) {
+            return decision.get();
+        }
+        Arrival arrival = attributed.arrival();
+        List<?> resources = listResources(image, attributed.request());
+        if (arrival != null) {
+            for (Object resource : resources) {
+                requireNoLaterChange(resource, arrival);
+                if (resource instanceof PartitionResource partition) {
+                    requireNoLaterChange(new TopicResource(partition.topicName()), arrival);
+                }
+            }
+        }
+        Object result = decision.get();
+        LastChange change = new LastChange(image.clusterTimeMs(), arrival == null ? null : arrival.connectionId());
+        resources.forEach(resource -> changesByResource.putLast(resource, change));
+        while (changesByResource.size() > MAX_RESOURCE_COUNT) {
+            unknownChangeTimeMs = changesByResource.pollFirstEntry().getValue().clusterTimeMs();
+        }
+        return result;
+    }
+
+    private void requireNoLaterChange(Object resource, Arrival arrival) {
+        LastChange change = changesByResource.getOrDefault(resource, new LastChange(unknownChangeTimeMs, null));
+        long delayMs = change.clusterTimeMs() - arrival.clusterTimeMs();
+        if (delayMs > TOLERANCE_MS && !Long.valueOf(arrival.connectionId()).equals(change.connectionId())) {
+            // A client that still waits repeats the request after this error.
+            throw new RequestException(
+                    Errors.NOT_CONTROLLER,
+                    "The request may have been delayed for %d ms or more, and could undo a later change of its resource. It was not applied; repeat it if it is still intended"
+                            .formatted(delayMs));
+        }
+    }
+
+    private static List<?> listResources(MetadataImage image, ControllerRequest<?> request) {
+        return switch (request) {
+            case ControllerRequest.CreateTopic create
+            when !create.validateOnly() -> List.of(new TopicResource(create.name()));
+            case ControllerRequest.DeleteTopic delete -> listTopic(image, delete.topicId());
+            case ControllerRequest.UndeleteTopic undelete ->
+                List.of(
+                        new TopicResource(getTopicName(image, undelete.topicId())),
+                        new TopicResource(undelete.name()));
+            case ControllerRequest.PurgeTopic purge -> listTopic(image, purge.topicId());
+            case ControllerRequest.CreatePartitions create when !create.validateOnly() -> listTopic(image, create.topicId());
+            case ControllerRequest.AlterTopicSettings alter when !alter.validateOnly() -> listTopic(image, alter.topicId());
+            case ControllerRequest.AdvanceLogStart advance -> listPartition(image, advance.partitionId());
+            case ControllerRequest.ReassignPartition reassign -> listPartition(image, reassign.partitionId());
+            case ControllerRequest.RecoverPartition recover -> listPartition(image, recover.partitionId());
+            case ControllerRequest.DiscardObject discard -> listPartition(image, discard.partitionId());
+            case ControllerRequest.DiscardTail discard
+            when !discard.validateOnly() -> listPartition(image, discard.partitionId());
+            case ControllerRequest.CreateHold create ->
+                List.of(new HoldResource(create.hold().name()));
+            case ControllerRequest.DeleteHold delete -> List.of(new HoldResource(delete.name()));
+            case ControllerRequest.SetBrokerDrained drain -> List.of(new BrokerResource(drain.brokerId()));
+            case ControllerRequest.UnregisterBroker unregister -> List.of(new BrokerResource(unregister.brokerId()));
+            case ControllerRequest.AlterScramCredential alter ->
+                List.of(new UserResource(alter.identity().userName()));
+            case ControllerRequest.AlterAcls alter ->
+                Stream.concat(alter.addedAcls().stream(), alter.removedAcls().stream())
+                        .toList();
+            case ControllerRequest.AlterQuotas alter when !alter.validateOnly() -> List.of(alter.entity());
+            default -> List.of();
+        };
+    }
+
+    private static List<?> listTopic(MetadataImage image, UUID topicId) {
+        return List.of(new TopicResource(getTopicName(image, topicId)));
+    }
+
+    private static List<?> listPartition(MetadataImage image, PartitionId partitionId) {
+        return List.of(new PartitionResource(getTopicName(image, partitionId.topicId()), partitionId.index()));
+    }
+
+    private static String getTopicName(MetadataImage image, UUID topicId) {
+        Topic topic = image.getTopic(topicId);
+        return topic == null ? topicId.toString() : topic.getOriginalName();
+    }
+}

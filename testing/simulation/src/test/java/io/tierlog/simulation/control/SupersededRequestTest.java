@@ -1,0 +1,96 @@
+package io.tierlog.simulation.control;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tierlog.common.PartitionId;
+import io.tierlog.common.RequestException;
+import io.tierlog.metadata.access.Requester;
+import io.tierlog.metadata.rpc.ChangeOrigin;
+import io.tierlog.metadata.rpc.ControllerRequest;
+import io.tierlog.simulatedio.SimulatedNode;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.apache.kafka.common.protocol.Errors;
+import org.junit.jupiter.api.Test;
+
+/** Requests that reach the controller some seconds after their arrival at a broker. */
+class SupersededRequestTest {
+    private static final Duration DELAY = Duration.ofSeconds(3);
+
+    private final ControlPlane cluster = new ControlPlane(1, 3, 3);
+    private final PartitionId partitionId = cluster.createPartition("events");
+
+    @Test
+    void refusesAChangeAfterAnotherConnectionHasRepeatedAndReversedIt() {
+        ChangeOrigin delayed = createOrigin(1);
+        cluster.simulation.runFor(DELAY);
+        assertThat(changeRetention(createOrigin(2), 1000)).isEqualTo(Errors.NONE);
+        assertThat(changeRetention(createOrigin(2), 600_000)).isEqualTo(Errors.NONE);
+
+        assertThat(changeRetention(delayed, 1000)).isEqualTo(Errors.NOT_CONTROLLER);
+        assertThat(sendRequest(new ControllerRequest.ReassignPartition(partitionId, List.of(1, 2)).withOrigin(delayed)))
+                .isEqualTo(Errors.NOT_CONTROLLER);
+
+        assertThat(cluster.getImage().getTopic("events").config().retentionMs()).isEqualTo(600_000);
+        assertThat(changeRetention(createOrigin(1), 1000)).isEqualTo(Errors.NONE);
+    }
+
+    @Test
+    void refusesAChangeThatPrecedesTheChangesOfAnEarlierLeadership() {
+        ChangeOrigin delayed = createOrigin(1);
+        cluster.simulation.runFor(DELAY);
+        assertThat(changeRetention(createOrigin(2), 600_000)).isEqualTo(Errors.NONE);
+        restartControllers();
+
+        assertThat(changeRetention(delayed, 1000)).isEqualTo(Errors.NOT_CONTROLLER);
+    }
+
+    @Test
+    void acceptsAChangeAfterThoseOfItsOwnConnectionAndOfOtherTopics() {
+        ChangeOrigin delayed = createOrigin(1);
+        cluster.simulation.runFor(DELAY);
+        cluster.sendRequest(ControlPlane.buildCreation("other").withOrigin(createOrigin(2)));
+
+        assertThat(changeRetention(delayed, 1000)).isEqualTo(Errors.NONE);
+        assertThat(changeRetention(delayed, 2000)).isEqualTo(Errors.NONE);
+    }
+
+    @Test
+    void acceptsAChangeThatWaitedForTheQuorum() {
+        ChangeOrigin delayed = createOrigin(1);
+        restartControllers();
+
+        assertThat(changeRetention(delayed, 1000)).isEqualTo(Errors.NONE);
+    }
+
+    private void restartControllers() {
+        cluster.controllerNodes.forEach(SimulatedNode::crash);
+        cluster.simulation.runFor(Duration.ofSeconds(20));
+        cluster.controllerNodes.forEach(cluster::startController);
+        cluster.simulation.runFor(DELAY);
+        cluster.waitUntilBrokersAreActive();
+    }
+
+    private ChangeOrigin createOrigin(long connectionId) {
+        return new ChangeOrigin(
+                new Requester("User:operator", "127.0.0.1"),
+                new ChangeOrigin.Arrival(connectionId, cluster.getImage().clusterTimeMs()));
+    }
+
+    private Errors changeRetention(ChangeOrigin origin, long retentionMs) {
+        var settings = new TreeMap<>(Map.of("retention.ms", Long.toString(retentionMs)));
+        return sendRequest(
+                new ControllerRequest.AlterTopicSettings(partitionId.topicId(), settings, List.of(), false, false)
+                        .withOrigin(origin));
+    }
+
+    private Errors sendRequest(ControllerRequest<?> request) {
+        return cluster.simulation.await(cluster.brokers
+                .get(1)
+                .client
+                .sendRequest(request)
+                .handle((_, failure) -> failure == null ? Errors.NONE : ((RequestException) failure).getError()));
+    }
+}
