@@ -10,4 +10,5 @@ retriable error, and only its retry takes effect. Closing the connection, as for
 
 **Cost.** One retry if two administrators with one client id delete in the same group within 15 minutes.
 
-**Remains.** The record is in memory, so it does not cover a request that is delayed while the coordinator moves away and back.
+**After a load.** The record is in memory, so a coordinator that had moved away and back accepted the delayed request. For 15 minutes after a load, the first deletion in a loaded group
+on a connection that precedes the load now gets the retriable error too. `ConnectionOrderTest.keepsACommitThatFollowsTheRetryOfADeletionAcrossALoad` failed before that. It costs one more retry.
