@@ -3,7 +3,7 @@
 **Found by** a review of Ratis's later commits. None has been seen to lose data here.
 
 **The newer release does not help.** Ratis 3.3.1 has none of the four fixes, and its `LeaderElection` still locks a wrapper of the server. Its
-`ratis-metrics-default` could not be resolved either, so the version is unchanged.
+`ratis-metrics-default` could not be resolved either, so the version is unchanged. A later check found no release after 3.3.1.
 
 | Defect | Treatment |
 |---|---|

@@ -1,4 +1,4 @@
-# Damage to `raft-meta.conf` goes unnoticed (open), and damage to `raft-meta` stopped the controller
+# Damage to `raft-meta.conf` went unnoticed, and damage to `raft-meta` stopped the controller
 
 **Found by** an independent tester (a model) of the controllers' recovery fixes.
 
@@ -12,5 +12,13 @@ of the term file is a plain `IOException`.
 **Fix of the second.** `RaftDirectory.checkTermFile` parses the term file, and a malformed one makes the controller rejoin.
 `RaftFileIssuesTest.rejoinsWithADamagedTermFile` failed before that.
 
-**The first is not fixed.** It was reported too late for a tested change of the stored files, and none was attempted. A checksummed copy of the voters
-beside the snapshot should close it. `RaftFileIssuesTest.detectsADamagedListOfVoters` is expected to fail.
+**Fix of the first.** `VoterFile` writes a checksummed copy after each write of `raft-meta.conf`, and compares the two at the start. A contradiction makes the
+controller rejoin. A missing or damaged copy is written again, so directories of earlier releases open.
+`RaftFileIssuesTest.detectsADamagedListOfVoters` failed before that, and `VoterFileTest` flips each bit.
+
+**A failed attempt.** A crash between the two writes must not count as damage. The first rule required another index for that, and `InterruptedMemberTest` then lost a quorum of two:
+a list that comes with a snapshot has no term, and is written again under the same index when its entry is applied. The rule now compares the voters.
+
+**Cost.** Two more syncs for each election and change of the voters.
+
+**Remains.** Damage that changes both the index and the voters and leaves a valid entry passes for such a crash, and so does a changed index in a list that came with a snapshot.

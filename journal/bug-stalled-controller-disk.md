@@ -23,5 +23,4 @@ log, a lagging follower and a slow leader. The tester's script, which blocks rea
 
 **Cost.** A stall of all controllers' disks for over 5 s ends with an election.
 
-**Remaining.** A leader whose appends are slow but take under 5 s stays. With 1.5 s per sync the tester measured 11.5 s for a broker's failover. A bound
-near 1 s was not tried, because a busy shared disk could then cause resignations.
+[A disk that is slow within the append timeout](bug-slow-controller-disk.md) has its own check.

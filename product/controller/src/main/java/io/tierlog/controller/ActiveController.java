@@ -434,7 +434,8 @@ final class ActiveController implements BucketJobs.Host {
 
     private Runnable decideRequest(EntryBuilder entry, BrokerSession session, BrokerMessage.Request request) {
         try {
-            Object result = recentChanges.decideRequest(entry.getImage(), request.request(), () -> entry.decideRequest(request.request()));
+            Object result = recentChanges.decideRequest(
+                    entry.getImage(), request.request(), () -> entry.decideRequest(request.request()));
             if (request.request() instanceof ControllerRequest.ResignLeadership) {
                 // Otherwise the partition would return to its preferred replica with the next tick.
                 periodicDecisions.recordBrokerChange();

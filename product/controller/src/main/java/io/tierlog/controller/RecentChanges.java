@@ -90,12 +90,12 @@ final class RecentChanges {
             when !create.validateOnly() -> List.of(new TopicResource(create.name()));
             case ControllerRequest.DeleteTopic delete -> listTopic(image, delete.topicId());
             case ControllerRequest.UndeleteTopic undelete ->
-                List.of(
-                        new TopicResource(getTopicName(image, undelete.topicId())),
-                        new TopicResource(undelete.name()));
+                List.of(new TopicResource(getTopicName(image, undelete.topicId())), new TopicResource(undelete.name()));
             case ControllerRequest.PurgeTopic purge -> listTopic(image, purge.topicId());
-            case ControllerRequest.CreatePartitions create when !create.validateOnly() -> listTopic(image, create.topicId());
-            case ControllerRequest.AlterTopicSettings alter when !alter.validateOnly() -> listTopic(image, alter.topicId());
+            case ControllerRequest.CreatePartitions create
+            when !create.validateOnly() -> listTopic(image, create.topicId());
+            case ControllerRequest.AlterTopicSettings alter
+            when !alter.validateOnly() -> listTopic(image, alter.topicId());
             case ControllerRequest.AdvanceLogStart advance -> listPartition(image, advance.partitionId());
             case ControllerRequest.ReassignPartition reassign -> listPartition(image, reassign.partitionId());
             case ControllerRequest.RecoverPartition recover -> listPartition(image, recover.partitionId());

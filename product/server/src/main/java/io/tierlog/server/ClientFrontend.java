@@ -112,8 +112,7 @@ final class ClientFrontend {
         return new RequestDispatcher(
                 metadata,
                 apiTable,
-                new OperatorDispatcher(
-                        metadata, operatorHandler, administrationWorker, security.policy() != null),
+                new OperatorDispatcher(metadata, operatorHandler, administrationWorker, security.policy() != null),
                 appender,
                 quotas,
                 queues.largeRequests(),

@@ -101,7 +101,8 @@ final class ForwardedRequests {
                         requester.address());
         return current.apiTable()
                 .handleRequest(
-                        new RequestContext(header, null, permissions, loop, connectionNanos, appliedListener, null), request)
+                        new RequestContext(header, null, permissions, loop, connectionNanos, appliedListener, null),
+                        request)
                 .handleAsync(
                         (response, failure) -> RequestContext.requiresNewConnection(failure)
                                 ? ByteBuffer.allocate(0)

@@ -42,8 +42,7 @@ public final class LogAdministration {
                                     logStartOffset,
                                     -1,
                                     producers.orElse(null));
-                            request.awaitController(
-                                    origin == null ? change : change.withOrigin(origin), respond);
+                            request.awaitController(origin == null ? change : change.withOrigin(origin), respond);
                         });
             }
         });

@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -390,6 +391,7 @@ final class RatisMember implements RatisTransport.Owner, AutoCloseable {
 
     /** A leader's heartbeats prevent elections even if it commits nothing. This thread never waits for the disk. */
     private void monitorProgress() {
+        SlowSyncDetector slowSyncs = new SlowSyncDetector();
         try {
             while (true) {
                 Thread.sleep(electionTimeout);
@@ -402,6 +404,11 @@ final class RatisMember implements RatisTransport.Owner, AutoCloseable {
                         division.getInfo().getLastAppliedIndex(),
                         transport.getLeaderCommitIndex()))) {
                     stepDown("its entries are not committed and applied in time");
+                }
+                long[] followerIndexes =
+                        Objects.requireNonNullElse(division.getInfo().getFollowerMatchIndices(), new long[0]);
+                if (slowSyncs.recordSample(log.getFlushIndex(), followerIndexes)) {
+                    stepDown("its disk syncs more slowly than those of its followers");
                 }
             }
         } catch (InterruptedException | IllegalStateException e) {

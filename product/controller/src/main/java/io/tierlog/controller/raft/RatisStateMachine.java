@@ -14,6 +14,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
 import org.apache.ratis.protocol.Message;
 import org.apache.ratis.protocol.RaftGroupId;
 import org.apache.ratis.server.RaftConfiguration;
@@ -49,6 +50,7 @@ final class RatisStateMachine extends BaseStateMachine {
     private final Consumer<RaftConfiguration> configurationListener;
     private final Consumer<Throwable> failureHandler;
     private volatile @Nullable Path receiveDirectory;
+    private volatile @Nullable VoterFile voterFile;
     private volatile @Nullable PendingSnapshot pendingSnapshot;
     private volatile long damagedSnapshotIndex = RaftLog.INVALID_LOG_INDEX;
 
@@ -78,6 +80,9 @@ final class RatisStateMachine extends BaseStateMachine {
         FileUtils.deleteFully(receiveDirectory);
         disk.createDirectories(raftStorage.getStorageDir().getStateMachineDir().toPath());
         storage.init(raftStorage);
+        voterFile =
+                new VoterFile(disk, raftStorage.getStorageDir().getCurrentDir().toPath());
+        voterFile.verifyFile();
         if (disk.exists(initialSnapshotPath)) {
             if (storage.getLatestSnapshot() == null) {
                 byte[] content = disk.readFile(initialSnapshotPath);
@@ -188,6 +193,15 @@ final class RatisStateMachine extends BaseStateMachine {
     @Override
     public StateMachineStorage getStateMachineStorage() {
         return storage;
+    }
+
+    @Override
+    public void notifyConfigurationChanged(long term, long index, RaftConfigurationProto configuration) {
+        try {
+            Objects.requireNonNull(voterFile).updateCopy();
+        } catch (IOException e) {
+            failureHandler.accept(e);
+        }
     }
 
     @Override

@@ -1,9 +1,7 @@
 package io.tierlog.controller.raft;
 
-import static io.tierlog.simulatedio.ExpectedFailures.assertPromise;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tierlog.simulatedio.ExpectedFailure;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -14,7 +12,6 @@ import org.junit.jupiter.api.Test;
 class RaftFileIssuesTest extends QuorumFixture {
     /** An election after the snapshot puts the voters into the log again, which hides the damage. */
     @Test
-    @ExpectedFailure(value = "A damaged list of voters is used as it is", timingDependent = true)
     void detectsADamagedListOfVoters() throws Exception {
         startQuorum();
         appendEntries(100);
@@ -25,11 +22,30 @@ class RaftFileIssuesTest extends QuorumFixture {
         replaceText(node, "raft-meta.conf", otherNodeId + "-initial", otherNodeId + "-hnitial");
 
         node.start();
-        MemberReport report = node.getLog().createReport();
-        node.stop();
 
-        assertPromise(
-                () -> assertThat(report.hasVoter(otherNodeId + "-hnitial")).isFalse());
+        assertThat(node.getLog().createReport().hasVoter(otherNodeId + "-hnitial"))
+                .isFalse();
+        waitUntilAllNodesVote();
+    }
+
+    /** An earlier release wrote no copy. */
+    @Test
+    void keepsALogWhoseCopyOfTheVotersIsMissingOrDamaged() throws Exception {
+        startQuorum();
+        appendEntries(100);
+        waitUntilAllNodesAgree();
+        RaftTestNode node = findFollower();
+        String peerId = node.getLog().createReport().peerId();
+        node.stop();
+        Files.delete(listFiles(node, "voters").getFirst());
+        node.start();
+        node.stop();
+        replaceText(node, "voters", "-initial", "-hnitial");
+
+        node.start();
+
+        assertThat(node.getLog().createReport().peerId()).isEqualTo(peerId);
+        waitUntilAllNodesVote();
     }
 
     @Test

@@ -8,6 +8,7 @@ import io.tierlog.runtime.system.FileSystemDisk;
 import io.tierlog.runtime.system.SystemEnvironment;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.lang.reflect.Field;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Proxy;
@@ -26,7 +27,11 @@ import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.util.DataBlockingQueue;
 import org.apache.ratis.util.FileUtils;
+import org.apache.ratis.util.SizeInBytes;
+import org.apache.ratis.util.TimeDuration;
 
 /** One real Ratis member in this JVM, whose state is the list of its entries. */
 final class RaftTestNode implements ConsensusLog.StateMachine {
@@ -56,6 +61,7 @@ final class RaftTestNode implements ConsensusLog.StateMachine {
     volatile Runnable stepListener = () -> {};
 
     private volatile long leaderTerm = ConsensusLog.NOT_LEADER;
+    private volatile Duration logWriteDelay;
     private SystemEnvironment system;
     private RatisConsensusLog log;
 
@@ -99,6 +105,27 @@ final class RaftTestNode implements ConsensusLog.StateMachine {
                 config);
         log.setClientCounter(() -> clientCount);
         log.start(this);
+    }
+
+    /** Delays each write of the idle, running log. Ratis bypasses {@link Disk}, so this replaces the queue of its writer thread. */
+    void setLogWriteDelay(Duration delay) throws ReflectiveOperationException {
+        boolean isReplaced = logWriteDelay != null;
+        logWriteDelay = delay;
+        if (isReplaced) {
+            return;
+        }
+        RaftServer.Division division =
+                (RaftServer.Division) readField(readField(readField(log, "supervisor"), "member"), "division");
+        Object writer = readField(division.getRaftLog(), "fileLogWorker");
+        findField(writer, "queue")
+                .set(writer, new DataBlockingQueue<Object>("slow", SizeInBytes.valueOf(1 << 20), 1000, _ -> 1) {
+                    @Override
+                    public Object poll(TimeDuration timeout) throws InterruptedException {
+                        Object task = super.poll(timeout);
+                        Thread.sleep(task == null ? Duration.ZERO : logWriteDelay);
+                        return task;
+                    }
+                });
     }
 
     void releaseCalls() {
@@ -199,6 +226,16 @@ final class RaftTestNode implements ConsensusLog.StateMachine {
     @Override
     public void onLeadershipChanged(long term) {
         leaderTerm = term;
+    }
+
+    private static Object readField(Object owner, String name) throws ReflectiveOperationException {
+        return findField(owner, name).get(owner);
+    }
+
+    private static Field findField(Object owner, String name) throws NoSuchFieldException {
+        Field field = owner.getClass().getDeclaredField(name);
+        field.setAccessible(true);
+        return field;
     }
 
     private static Map<Path, Long> listFileSizes(Path root) throws IOException {

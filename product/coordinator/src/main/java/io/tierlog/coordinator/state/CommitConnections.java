@@ -140,7 +140,8 @@ public final class CommitConnections {
         Entry entry = Objects.requireNonNullElseGet(entries.get(key), Entry::new);
         // A client has one deletion of a group in flight, so its retry proves that it still uses the connection.
         entry.awaitsRetry = !entry.awaitsRetry
-                && (precedesLoad || !listEntriesAfter(key, key.connectionNanos()).isEmpty());
+                && (precedesLoad
+                        || !listEntriesAfter(key, key.connectionNanos()).isEmpty());
         storeEntry(key, entry, List.of());
         if (entry.awaitsRetry) {
             throw createRefusal(Errors.COORDINATOR_LOAD_IN_PROGRESS, groupId);

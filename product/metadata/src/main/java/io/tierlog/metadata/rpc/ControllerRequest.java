@@ -36,7 +36,10 @@ public sealed interface ControllerRequest<R> {
     }
 
     /** Has the effect and the result of {@code request}, and records its change in the audit log. */
-    record Attributed<R>(Requester requester, ControllerRequest<R> request, @AddedField ChangeOrigin.@Nullable Arrival arrival) implements ControllerRequest<R> {}
+    record Attributed<R>(
+            Requester requester,
+            ControllerRequest<R> request,
+            @AddedField ChangeOrigin.@Nullable Arrival arrival) implements ControllerRequest<R> {}
 
     /** Adds to the audit log what no request to the controller describes, such as denied attempts. */
     record RecordActions(List<AuditAction> actions) implements ControllerRequest<Done> {}

@@ -134,7 +134,8 @@ public final class AlterConfigsHandler {
             List<Change> changes,
             boolean replaceAll,
             boolean validateOnly) {
-        ConfigResources.requirePermission(context.getPermissions(), resource.typeId(), resource.name(), AclOperation.ALTER_CONFIGS);
+        ConfigResources.requirePermission(
+                context.getPermissions(), resource.typeId(), resource.name(), AclOperation.ALTER_CONFIGS);
         duplicates.requireUnique(resource);
         if (ConfigResources.requireSupportedType(resource.typeId()) == ConfigResource.Type.BROKER) {
             changes.forEach(AlterConfigsHandler::requireDeletion);

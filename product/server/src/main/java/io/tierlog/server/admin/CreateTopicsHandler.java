@@ -88,8 +88,7 @@ public final class CreateTopicsHandler implements ApiHandler<CreateTopicsRequest
                 orderAssignments(topic),
                 settings,
                 validateOnly);
-        return metadata.confirmImage(deadline)
-                .thenCompose(_ -> metadata.callController(creation.withOrigin(origin)));
+        return metadata.confirmImage(deadline).thenCompose(_ -> metadata.callController(creation.withOrigin(origin)));
     }
 
     private static List<List<Integer>> orderAssignments(CreatableTopic topic) {

@@ -38,8 +38,7 @@ public final class DeleteRecordsHandler implements ApiHandler<DeleteRecordsReque
     @Override
     public CompletableFuture<DeleteRecordsResponseData> handleRequest(
             RequestContext context, DeleteRecordsRequest request) {
-        return metadata.refreshImage()
-                .thenCompose(image -> deleteRecords(context, image, request.data()));
+        return metadata.refreshImage().thenCompose(image -> deleteRecords(context, image, request.data()));
     }
 
     private CompletableFuture<DeleteRecordsResponseData> deleteRecords(

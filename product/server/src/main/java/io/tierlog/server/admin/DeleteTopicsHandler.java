@@ -51,8 +51,8 @@ public final class DeleteTopicsHandler implements ApiHandler<DeleteTopicsRequest
                         Topic topic = resolveTopic(context.getPermissions(), image, requestTopic);
                         result.setName(topic.name())
                                 .setTopicId(ImageQueries.convertToKafkaId(topic.getClientTopicId()));
-                        return metadata.callController(new ControllerRequest.DeleteTopic(topic.topicId())
-                                .withOrigin(context.getOrigin()));
+                        return metadata.callController(
+                                new ControllerRequest.DeleteTopic(topic.topicId()).withOrigin(context.getOrigin()));
                     }),
                     (code, message) -> result.setErrorCode(code).setErrorMessage(message));
             results.add(result);

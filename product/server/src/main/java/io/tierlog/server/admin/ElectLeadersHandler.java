@@ -70,8 +70,7 @@ public final class ElectLeadersHandler implements ApiHandler<ElectLeadersRequest
                     Errors.POLICY_VIOLATION,
                     "Tierlog offers only preferred elections, since an unclean one loses acknowledged records; see 'tierlog partition recover'");
         }
-        return metadata.callController(
-                new ControllerRequest.ElectPreferredLeader(partitionId).withOrigin(origin));
+        return metadata.callController(new ControllerRequest.ElectPreferredLeader(partitionId).withOrigin(origin));
     }
 
     /** Returns the partitions that their preferred replica does not lead. */

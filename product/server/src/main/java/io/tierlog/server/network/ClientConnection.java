@@ -211,11 +211,14 @@ public final class ClientConnection {
      */
     public CompletableFuture<Long> probeClient() {
         CompletableFuture<Boolean> result = new CompletableFuture<>();
-        // The byte belongs to the next response. A commit that runs beside earlier ones relies on the probe of the first.
+        // The byte belongs to the next response. A commit that runs beside earlier ones relies on the probe of the
+        // first.
         channel.eventLoop()
-                .execute(() -> probe.startProbe(ConnectionProbe.canProbe(lastFrameBytes) && exchanges.size() == 1, result));
+                .execute(() ->
+                        probe.startProbe(ConnectionProbe.canProbe(lastFrameBytes) && exchanges.size() == 1, result));
         // Without a probe, the network may have delayed the request ever since the previous one.
-        return result.thenApply(_ -> ConnectionProbe.canProbe(lastFrameBytes) ? lastArrivalNanos : previousArrivalNanos);
+        return result.thenApply(
+                _ -> ConnectionProbe.canProbe(lastFrameBytes) ? lastArrivalNanos : previousArrivalNanos);
     }
 
     /**

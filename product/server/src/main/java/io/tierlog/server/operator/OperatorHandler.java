@@ -47,7 +47,8 @@ public final class OperatorHandler implements OperatorDispatcher.Handler {
     }
 
     @Override
-    public CompletableFuture<?> handleRequest(Permissions permissions, ChangeOrigin origin, OperatorRequest<?> request) {
+    public CompletableFuture<?> handleRequest(
+            Permissions permissions, ChangeOrigin origin, OperatorRequest<?> request) {
         return switch (request) {
             case OperatorRequest.ConfirmMetadata _ -> metadata.confirmImage().thenApply(_ -> true);
             case OperatorRequest.UndeleteTopic _,
@@ -91,8 +92,7 @@ public final class OperatorHandler implements OperatorDispatcher.Handler {
                                 new ControllerRequest.SetBrokerDrained(brokerId, drained).withOrigin(origin))
                         .thenApply(_ -> true);
             case OperatorRequest.UnregisterBroker(int brokerId) ->
-                metadata.callConfirmedController(
-                                new ControllerRequest.UnregisterBroker(brokerId).withOrigin(origin))
+                metadata.callConfirmedController(new ControllerRequest.UnregisterBroker(brokerId).withOrigin(origin))
                         .thenApply(_ -> true);
             case OperatorRequest.DescribeCopies(String topic, int partitionIndex) ->
                 callForPartition(topic, partitionIndex, ControllerRequest.DescribeCopies::new);
@@ -119,8 +119,7 @@ public final class OperatorHandler implements OperatorDispatcher.Handler {
                 callForPartition(
                         topic,
                         partitionIndex,
-                        partitionId ->
-                                new ControllerRequest.DiscardTail(partitionId, validateOnly).withOrigin(origin));
+                        partitionId -> new ControllerRequest.DiscardTail(partitionId, validateOnly).withOrigin(origin));
             case OperatorRequest.ListRetainedFiles list -> export.listFiles(permissions, list);
             case OperatorRequest.ReadRetainedFile read -> export.readChunk(permissions, read);
         };

@@ -54,7 +54,13 @@ class SupersededChangeTest {
     void waitForBothBrokers() throws Exception {
         Conditions.waitUntil(
                 "both brokers are active",
-                () -> CLUSTER.getClients().getAdmin().describeCluster().nodes().get().size() == 2);
+                () -> CLUSTER.getClients()
+                                .getAdmin()
+                                .describeCluster()
+                                .nodes()
+                                .get()
+                                .size()
+                        == 2);
     }
 
     @Test
