@@ -1,5 +1,10 @@
 package io.tierlog.tiering;
 
+import static org.assertj.core.api.Assertions.tuple;
+import org.apache.kafka.common.record.internal.Record;
+import org.apache.kafka.common.utils.Utils;
+import org.assertj.core.groups.Tuple;
+import java.util.List;
 import static io.tierlog.simulatedio.ExpectedFailures.assertPromise;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
@@ -76,8 +81,6 @@ class RemoteHistoryIssuesTest {
     }
 
     @Test
-    @ExpectedFailure(
-            "A batch that 0.1.0 stored with a second gzip member is served, although librdkafka skips that member")
     void servesNoBatchWithASecondGzipMember() throws IOException {
         TieringFixture fixture = new TieringFixture(1, 1);
         ByteBuf plain = TestBatches.createBatch(fixture.random, Compression.NONE, 100, true, 1000, 1000);
@@ -94,18 +97,24 @@ class RemoteHistoryIssuesTest {
         batch.setInt(
                 DefaultRecordBatch.CRC_OFFSET,
                 Checksums.computeCrc32c(batch.nioBuffer(attributesIndex, batch.readableBytes() - attributesIndex)));
-        assertThat(MemoryRecords.readableRecords(batch.nioBuffer()).records()).hasSize(2);
+        List<Tuple> expectedRecords = Utils.toList(MemoryRecords.readableRecords(batch.nioBuffer()).records().iterator()).stream()
+                .map(record -> tuple(record.offset(), record.timestamp(), record.value()))
+                .toList();
+        assertThat(expectedRecords).hasSize(2);
         fixture.appendBatch(0, batch);
         fixture.leader.closeSegment(0);
         fixture.leader.commitLog(0);
         fixture.waitUntilUploaded();
 
         ByteBuf served = fixture.simulation.await(fixture.startRead(0, 0, 4096, "consumer"));
+        assertThat(MemoryRecords.readableRecords(served.nioBuffer()).records())
+                .extracting(Record::offset, Record::timestamp, Record::value)
+                .containsExactlyElementsOf(expectedRecords);
         Throwable refusal = catchThrowable(() ->
                 new BatchValidator().validateBatch(served, 4096, BatchValidator.CREATE_TIME, TimestampRange.UNLIMITED));
         served.release();
 
-        assertPromise("(?i)gzip", () -> assertThat(refusal).isNull());
+        assertThat(refusal).isNull();
     }
 
     private static void writeKeyedSegment(TieringFixture fixture, int key) {

@@ -13,7 +13,7 @@ import java.util.zip.Inflater;
  * which librdkafka decodes only the first member.
  */
 final class GzipFrame extends InputStream {
-    private static final int MAGIC_AND_METHOD = 0x1F8B08;
+    static final int MAGIC_AND_METHOD = 0x1F8B08;
     private static final int HEADER_CRC_FLAG = 0x02;
     private static final int EXTRA_FLAG = 0x04;
     private static final int NAME_FLAG = 0x08;

@@ -1,5 +1,6 @@
 package io.tierlog.tiering.read;
 
+import io.tierlog.storage.batch.GzipMembers;
 import io.netty.buffer.ByteBuf;
 import io.tierlog.common.RequestException;
 import io.tierlog.common.format.RecordBatches;
@@ -120,7 +121,7 @@ public final class ReplicaReader {
                                                                     boundedMaxBytes,
                                                                     remoteOnly,
                                                                     clientKey,
-                                                                    isAbandoned),
+                                                                    isAbandoned).thenCompose(batches -> mergeGzipMembers(batches, clientKey)),
                                                             stable
                                                                     ? new AbortedTransactionLookup(
                                                                             coldReads,
@@ -139,6 +140,13 @@ public final class ReplicaReader {
                                     }));
                 },
                 ColdReadResult::discardBatches);
+    }
+
+    private CompletableFuture<ByteBuf> mergeGzipMembers(ByteBuf batches, String clientKey) {
+        return GzipMembers.hasGzipBatch(batches)
+                ? Futures.completeOn(replica.getEventLoop(), coldReads.runLocalTask(clientKey, () -> GzipMembers.mergeMembers(batches)))
+                        .whenComplete((_, _) -> batches.release())
+                : CompletableFuture.completedFuture(batches);
     }
 
     /** A read returns its first batch even if that exceeds {@code maxBytes}. */
