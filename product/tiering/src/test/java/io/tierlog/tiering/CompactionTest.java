@@ -403,11 +403,10 @@ class CompactionTest {
     }
 
     @Test
-    @ExpectedFailure("An object that was merged without a time limit expires only with its newest record")
     void expiresARecordOnTimeAfterARetentionIsFirstSet() {
         List<String> keys = listKeysAfterShorteningRetention("cleanup.policy=compact,delete", "retention.ms=-1");
 
-        assertPromise(() -> assertThat(keys).containsExactly("hot"));
+        assertThat(keys).containsExactly("hot");
     }
 
     /** Returns the keys when the key "old" has exceeded the new retention by more than an eighth. */

@@ -156,7 +156,7 @@ final class CompactionPass {
         }
         return reader.openCursor(replica.getChain(), source.entry, visitor)
                 .thenCompose(cursor -> reader.repeatWhile(cursor::hasNextRange, cursor::visitNextRange)
-                        .thenRun(() -> source.recordCount = cursor.getRecordCount()));
+                        .thenRun(() -> source.finishScan(cursor.getRecordCount())));
     }
 
     private CompletableFuture<ControllerRequest.Done> reportCompletion() {

@@ -1,5 +1,6 @@
 package io.tierlog.tiering.compaction;
 
+import org.jspecify.annotations.Nullable;
 import io.tierlog.metadata.RemoteSegment;
 import io.tierlog.metadata.TopicConfig;
 import io.tierlog.tiering.context.RemoteChain;
@@ -30,6 +31,9 @@ final class SegmentRewriter {
     private long groupBytes;
     private long replacementCount;
 
+    /** The first entry of the group that keeps a record. */
+    private @Nullable RemoteSegment oldestSurvivor;
+
     SegmentRewriter(
             CompactionResources resources,
             CompactedUploads uploads,
@@ -56,6 +60,9 @@ final class SegmentRewriter {
         return rewrite.thenRun(() -> {
             group.add(source);
             groupBytes += sizeBytes;
+            if (oldestSurvivor == null && !source.isWhollyRemoved()) {
+                oldestSurvivor = source.entry;
+            }
         });
     }
 
@@ -66,6 +73,7 @@ final class SegmentRewriter {
                 .toList();
         group.clear();
         groupBytes = 0;
+        oldestSurvivor = null;
         if (sources.isEmpty()
                 || (sources.size() == 1 && sources.getFirst().removedRecords.isEmpty())) {
             return CompletableFuture.allOf();
@@ -87,14 +95,12 @@ final class SegmentRewriter {
         RemoteChain chain = replica.getChain();
         RemoteSegment firstEntry = group.getFirst().entry;
         long ageMs = replica.getImage().clusterTimeMs() - entry.commitTimeMs();
-        long intervalMs = config.retentionMs() < 0
-                ? Long.MAX_VALUE
-                : Long.highestOneBit(Math.max(1, ageMs / RETENTION_INTERVAL_COUNT));
+        long intervalMs = Long.highestOneBit(Math.max(1, ageMs / RETENTION_INTERVAL_COUNT));
         return entry.startOffset() == group.getLast().entry.endOffset()
                 && groupBytes + sizeBytes <= config.segmentBytes()
                 // Each interval lies inside one of every larger size, so repeated merges cannot move a record from one
                 // to the next.
-                && entry.commitTimeMs() / intervalMs == firstEntry.commitTimeMs() / intervalMs
+                && (oldestSurvivor == null || entry.commitTimeMs() / intervalMs == oldestSurvivor.commitTimeMs() / intervalMs)
                 && Objects.equals(chain.findPage(firstEntry.startOffset()), chain.findPage(entry.startOffset()));
     }
 }

@@ -13,12 +13,20 @@ final class SourceSegment {
     /** Known after the first scan. */
     int recordCount;
 
+    private boolean scanned;
+
     SourceSegment(RemoteSegment entry) {
         this.entry = entry;
     }
 
+    /** Returns whether a scan has shown that no record remains. */
     boolean isWhollyRemoved() {
-        return recordCount > 0 && removedRecords.nextClearBit(0) >= recordCount;
+        return scanned && removedRecords.nextClearBit(0) >= recordCount;
+    }
+
+    void finishScan(int scannedRecordCount) {
+        recordCount = scannedRecordCount;
+        scanned = true;
     }
 
     long getMarkBytes() {
