@@ -9,7 +9,7 @@
 - Less concurrency: six brokers with one part each still share less than the assumed rate, and one hanging PUT would block all others.
 - Longer timeouts after every timeout: after a long outage, a hanging PUT would delay the backlog for about as long again.
 
-**Fix.** `UploadTimeouts` triples the timeout of bodies of that size, up to 81 times, only if the store answers a HEAD and an empty UploadPart of an absent upload after the
+**Fix.** `TransferTimeouts` triples the timeout of bodies of that size, up to 81 times, only if the store answers a HEAD and an empty UploadPart of an absent upload after the
 timeout. A faster upload lowers it again. The HTTP client's socket timeout would still cut such a call, so these calls use a second client.
 
 The first version probed with HEAD. An independent tester (a model) let only PUTs hang for 70 s, and the next upload came 126 s after the stall.
@@ -22,4 +22,4 @@ That is weaker; without the fix it fails at four too.
 
 **Cost.** The first timeout's bytes are sent twice. In an outage that drops packets, a failed PUT is reported up to 3 s later, and 15 s later if only writes hang. A stall that begins while the timeouts are extended ends only with those.
 
-**Remains.** Downloads, and conditional PUTs below 1 MiB, keep the fixed timeout.
+**Remains.** Conditional PUTs below 1 MiB keep the fixed timeout. Downloads have [their own fix](bug-slow-store-stops-downloads.md).

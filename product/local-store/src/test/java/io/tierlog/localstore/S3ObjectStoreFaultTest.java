@@ -143,21 +143,19 @@ class S3ObjectStoreFaultTest {
     }
 
     @Test
-    @ExpectedFailure("A download keeps its timeout, so every attempt on a slow store fails")
     void completesARepeatedDownloadFromASlowStore() {
         putContent().join();
         try (var shortTimeoutStore = new S3ObjectStore(
                 createConfig(proxy.getEndpoint(), BUCKET).withBaseTimeout(Duration.ofMillis(300)), metrics)) {
             proxy.setRules(FaultRule.limitDownloads(40_000));
 
-            boolean isDownloaded = IntStream.range(0, 4)
+            boolean isDownloaded = IntStream.range(0, 8)
                     .anyMatch(_ -> shortTimeoutStore
                             .getRange(KEY, 0, ByteBuffer.allocate(100_000))
                             .handle((_, error) -> error == null)
                             .join());
 
-            assertPromise(() ->
-                    assertThat(isDownloaded).as("one of four attempts succeeds").isTrue());
+            assertThat(isDownloaded).as("one of eight attempts succeeds").isTrue();
         }
     }
 

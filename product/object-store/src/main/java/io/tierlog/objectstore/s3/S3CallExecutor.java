@@ -1,5 +1,6 @@
 package io.tierlog.objectstore.s3;
 
+import java.util.function.BooleanSupplier;
 import io.tierlog.common.Metrics;
 import io.tierlog.common.io.Threads;
 import io.tierlog.objectstore.ObjectStoreException;
@@ -41,6 +42,10 @@ final class S3CallExecutor implements AutoCloseable {
     }
 
     private static final String ABSENT_UPLOAD_ID = "probe";
+    private interface StoreProbe {
+        boolean isStoreAnswering() throws IOException;
+    }
+
     private static final int READ_PROBE_TIMEOUT_DIVISOR = 5;
 
     private final S3Config config;
@@ -61,14 +66,16 @@ final class S3CallExecutor implements AutoCloseable {
     private final LongAdder timeoutCount;
     private final LongAdder inFlightCount = new LongAdder();
 
-    private final UploadTimeouts uploadTimeouts;
+    private final TransferTimeouts uploadTimeouts;
+    private final TransferTimeouts downloadTimeouts;
 
-    /** A client's socket timeout limits the wait for a response, so uploads with an extended timeout have a client without one. */
+    /** A client's socket timeout limits the wait for a response, so transfers with an extended timeout have a client without one. */
     private final Map<Duration, S3Client> clientsBySocketTimeout = new HashMap<>();
 
     S3CallExecutor(S3Config config, Metrics metrics) {
         this.config = config;
-        this.uploadTimeouts = new UploadTimeouts(config);
+        this.uploadTimeouts = new TransferTimeouts(config);
+        this.downloadTimeouts = new TransferTimeouts(config);
         this.trustManagers = S3Clients.loadTrustManagers(config.store().caFile());
         requestCount = metrics.createCounter("store_requests_total", "Object store calls.");
         errorCount = metrics.createCounter("store_errors_total", "Failed object store calls.");
@@ -82,28 +89,36 @@ final class S3CallExecutor implements AutoCloseable {
         return submitTask(executor, operation, key, () -> executeCall(timeout, call));
     }
 
-    /** As {@link #submitCall}, on a thread that yields the CPU to live traffic. The callers bound the number of calls. */
-    <T> CompletableFuture<T> submitColdCall(String operation, String key, Duration timeout, Call<T> call) {
-        return submitTask(coldExecutor, operation, key, () -> executeCall(timeout, call));
+    /**
+     * As {@link #submitCall}, for a call that receives {@code bodyBytes}, with a timeout of {@link TransferTimeouts}.
+     *
+     * @param cold runs it on a thread that yields the CPU to live traffic; the callers bound the number of such calls
+     * @param hasProgress whether the response has begun
+     */
+    <T> CompletableFuture<T> submitDownload(String key, int bodyBytes, boolean cold, BooleanSupplier hasProgress, Call<T> call) {
+        return submitTask(cold ? coldExecutor : executor, "GetObject", key, () -> executeTransfer(
+                downloadTimeouts, bodyBytes, hasProgress::getAsBoolean, call));
     }
 
-    /** As {@link #submitCall}, for a call that sends {@code bodyBytes}, with a timeout of {@link UploadTimeouts}. */
+    /** As {@link #submitCall}, for a call that sends {@code bodyBytes}, with a timeout of {@link TransferTimeouts}. */
     <T> CompletableFuture<T> submitUpload(String operation, String key, int bodyBytes, Call<T> call) {
-        return submitTask(executor, operation, key, () -> {
-            Duration timeout = uploadTimeouts.getTimeout(bodyBytes);
-            boolean isExtended = timeout.compareTo(config.computeTimeout(bodyBytes)) > 0;
-            long startNanos = System.nanoTime();
-            try {
-                T result = executeCall(isExtended ? Duration.ZERO : config.getSocketTimeout(), timeout, call);
-                uploadTimeouts.recordSuccess(bodyBytes, Duration.ofNanos(System.nanoTime() - startNanos));
-                return result;
-            } catch (IOException | SdkException failure) {
-                if (classifyFailure(failure) == Reason.TIMED_OUT) {
-                    uploadTimeouts.recordTimeout(bodyBytes, timeout, isStoreAnswering(key));
-                }
-                throw failure;
+        return submitTask(executor, operation, key, () -> executeTransfer(uploadTimeouts, bodyBytes, () -> isStoreAnswering(key), call));
+    }
+
+    private <T> T executeTransfer(TransferTimeouts timeouts, int bodyBytes, StoreProbe probe, Call<T> call) throws IOException {
+        Duration timeout = timeouts.getTimeout(bodyBytes);
+        boolean isExtended = timeout.compareTo(config.computeTimeout(bodyBytes)) > 0;
+        long startNanos = System.nanoTime();
+        try {
+            T result = executeCall(isExtended ? Duration.ZERO : config.getSocketTimeout(), timeout, call);
+            timeouts.recordSuccess(bodyBytes, Duration.ofNanos(System.nanoTime() - startNanos));
+            return result;
+        } catch (IOException | SdkException failure) {
+            if (classifyFailure(failure) == Reason.TIMED_OUT) {
+                timeouts.recordTimeout(bodyBytes, timeout, probe.isStoreAnswering());
             }
-        });
+            throw failure;
+        }
     }
 
     /** Distinguishes a slow store from an unreachable one, after whose return a long timeout would delay the next attempt. */

@@ -1,5 +1,7 @@
 package io.tierlog.objectstore.s3;
 
+import software.amazon.awssdk.core.sync.ResponseTransformer;
+import java.util.concurrent.atomic.AtomicBoolean;
 import io.netty.buffer.ByteBufInputStream;
 import io.netty.buffer.Unpooled;
 import io.tierlog.common.Metrics;
@@ -179,10 +181,14 @@ public final class S3ObjectStore implements ObjectStore {
 
     @Override
     public CompletableFuture<byte[]> getObject(String key) {
-        return executor.submitCall("GetObject", key, config.computeTimeout(UNKNOWN_BODY_BYTES), (client, timeout) -> {
-            byte[] content = client.getObjectAsBytes(
-                            request -> request.bucket(bucket).key(key).overrideConfiguration(timeout))
-                    .asByteArrayUnsafe();
+        AtomicBoolean hasResponse = new AtomicBoolean();
+        return executor.submitDownload(key, UNKNOWN_BODY_BYTES, false, hasResponse::get, (client, timeout) -> {
+            byte[] content = client.getObject(
+                    request -> request.bucket(bucket).key(key).overrideConfiguration(timeout),
+                    (response, body) -> {
+                        hasResponse.set(true);
+                        return ResponseTransformer.<GetObjectResponse>toBytes().transform(response, body).asByteArrayUnsafe();
+                    });
             downloadedBytes.add(content.length);
             return content;
         });
@@ -195,10 +201,8 @@ public final class S3ObjectStore implements ObjectStore {
             return CompletableFuture.completedFuture(null);
         }
         String range = position + "-" + (position + target.remaining() - 1);
-        return executor.submitColdCall(
-                "GetObject",
-                key,
-                config.computeTimeout(target.remaining()),
+        AtomicBoolean hasResponse = new AtomicBoolean();
+        return executor.submitDownload(key, target.remaining(), true, hasResponse::get,
                 // The timeout covers the body only if a response transformer reads it.
                 (client, timeout) -> client.getObject(
                         request -> request.bucket(bucket)
@@ -206,6 +210,7 @@ public final class S3ObjectStore implements ObjectStore {
                                 .range("bytes=" + range)
                                 .overrideConfiguration(timeout),
                         (response, body) -> {
+                            hasResponse.set(true);
                             readRange(response, range, body, target.duplicate());
                             return null;
                         }));

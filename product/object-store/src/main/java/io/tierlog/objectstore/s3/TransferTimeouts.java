@@ -5,11 +5,11 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 
 /**
- * The timeouts of uploads. A client cannot observe the progress of a body that is in the socket buffers, and a repeated upload
- * starts again at its first byte. So the timeouts grow while uploads exceed them although the store answers, and shrink with
- * the next faster upload. Bodies of different magnitude are tracked separately. Thread-safe.
+ * The timeouts of the uploads or of the downloads. A repeated transfer starts again at its first byte. So the timeouts grow while
+ * transfers exceed them although the store answers, and shrink with the next faster transfer. Bodies of different magnitude are
+ * tracked separately. Thread-safe.
  */
-final class UploadTimeouts {
+final class TransferTimeouts {
     private static final int GROWTH_FACTOR = 3;
     private static final int MAX_FACTOR = 81;
     private static final int BITS_PER_SIZE_CLASS = 2;
@@ -17,7 +17,7 @@ final class UploadTimeouts {
     private final S3Config config;
     private final Map<Integer, Integer> factorsBySizeClass = new ConcurrentHashMap<>();
 
-    UploadTimeouts(S3Config config) {
+    TransferTimeouts(S3Config config) {
         this.config = config;
     }
 
@@ -26,7 +26,7 @@ final class UploadTimeouts {
                 .multipliedBy(factorsBySizeClass.getOrDefault(getSizeClass(bodyBytes), 1));
     }
 
-    /** Records that an upload has exceeded {@code timeout}, and whether the store then answered a write without a body. */
+    /** Records that a transfer has exceeded {@code timeout}, and whether the store was answering. */
     void recordTimeout(int bodyBytes, Duration timeout, boolean isStoreAnswering) {
         if (isStoreAnswering) {
             factorsBySizeClass.merge(getSizeClass(bodyBytes), computeFactor(bodyBytes, timeout), Math::max);
