@@ -374,8 +374,8 @@ class ConsumerProtocolTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"(", "a\\1", "((a{1000}){1000}){1000}", "(((a{1,99}){1,99}){1,99}){99,}"})
-    void refusesInvalidOrExplosiveRegularExpression(String regex) {
+    @ValueSource(strings = {"(", "a\\1"})
+    void refusesInvalidRegularExpression(String regex) {
         Member member = new Member(null);
         assertThat(broker.awaitRefusal(
                         member.sendHeartbeat(member.createRequest().setSubscribedTopicRegex(regex))))
@@ -383,11 +383,12 @@ class ConsumerProtocolTest {
         assertThat(broker.await(broker.coordinator.listGroups())).isEmpty();
     }
 
-    @Test
-    void refusesRegularExpressionAboveInstructionLimit() {
+    @ParameterizedTest
+    @ValueSource(strings = {"((a?){100}){50}", "((a{1000}){1000}){1000}", "(((a{1,99}){1,99}){1,99}){99,}"})
+    void refusesRegularExpressionAboveALimit(String regex) {
         Member member = new Member(null);
         assertThat(broker.awaitRefusal(
-                        member.sendHeartbeat(member.createRequest().setSubscribedTopicRegex("((a?){100}){50}"))))
+                        member.sendHeartbeat(member.createRequest().setSubscribedTopicRegex(regex))))
                 .isEqualTo(Errors.INVALID_REQUEST);
         assertThat(broker.await(broker.coordinator.listGroups())).isEmpty();
     }

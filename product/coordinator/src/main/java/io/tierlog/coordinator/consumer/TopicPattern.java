@@ -21,10 +21,11 @@ public final class TopicPattern {
 
     private final Pattern pattern;
 
+    /** A limit is reported as INVALID_REQUEST, because librdkafka 2.14 hides INVALID_REGULAR_EXPRESSION from the application. */
     public TopicPattern(String regex) {
         if (regex.length() > MAX_LENGTH || estimateExpandedLength(regex) > MAX_EXPANDED_LENGTH) {
             throw new RequestException(
-                    Errors.INVALID_REGULAR_EXPRESSION,
+                    Errors.INVALID_REQUEST,
                     "The regular expression exceeds %d characters, or %d with its repetitions expanded"
                             .formatted(MAX_LENGTH, MAX_EXPANDED_LENGTH));
         }
@@ -35,8 +36,6 @@ public final class TopicPattern {
                     Errors.INVALID_REGULAR_EXPRESSION, "regex=%s is invalid: %s".formatted(regex, e.getDescription()));
         }
         if (getInstructionCount() > MAX_INSTRUCTION_COUNT) {
-            // The expression is valid, and librdkafka 2.14 does not report INVALID_REGULAR_EXPRESSION to the
-            // application.
             throw new RequestException(
                     Errors.INVALID_REQUEST,
                     "The regular expression compiles to instructionCount=%d, above the limit of %d; use fewer counted repetitions"

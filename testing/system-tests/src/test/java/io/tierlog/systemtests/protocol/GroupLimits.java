@@ -94,7 +94,7 @@ record GroupLimits(RequestLimits broker, ProcessBudget budget) {
                 new Limit(
                         "expression length",
                         2048,
-                        Errors.INVALID_REGULAR_EXPRESSION,
+                        Errors.INVALID_REQUEST,
                         length -> joinConsumerGroup(1, _ -> subscribeToPattern("[" + "x".repeat(length - 2) + "]"))),
                 // Each program also has an instruction that fails and one that matches.
                 new Limit(
