@@ -1,5 +1,6 @@
 package io.tierlog.storage.batch;
 
+import org.xerial.snappy.SnappyOutputStream;
 import com.github.luben.zstd.ZstdOutputStreamNoFinalizer;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -29,6 +30,9 @@ final class BatchOutput {
 
     private static final int HIGH_LZ4_LEVEL = 10;
 
+    /** The reference encoder finds matches within this size; Kafka's stream has blocks of half of it. */
+    private static final int SNAPPY_FRAGMENT_BYTES = 64 << 10;
+
     private final CompressionType codec;
     private final ByteBufferOutputStream buffer;
     private final DataOutputStream stream;
@@ -49,7 +53,8 @@ final class BatchOutput {
         CompressionType codec = CompressionType.forId(RecordBatches.getCodecId(source, 0));
         ByteBufferOutputStream buffer = allocateBuffer(source.readableBytes());
         OutputStream encoder = switch (codec) {
-            case NONE, SNAPPY -> Compression.of(codec).build().wrapForOutput(buffer, RecordBatches.MAGIC);
+            case NONE -> buffer;
+            case SNAPPY -> new SnappyOutputStream(buffer, SNAPPY_FRAGMENT_BYTES);
             case GZIP -> Compression.gzip().level(codec.maxLevel()).build().wrapForOutput(buffer, RecordBatches.MAGIC);
             case LZ4 -> new Lz4BlockOutputStream(buffer, MAX_LZ4_BLOCK_SIZE_ID, HIGH_LZ4_LEVEL, false, false);
             case ZSTD ->

@@ -1,5 +1,9 @@
 package io.tierlog.storage.batch;
 
+import org.xerial.snappy.Snappy;
+import java.util.ArrayList;
+import java.util.List;
+import java.io.IOException;
 import static io.tierlog.simulatedio.ExpectedFailures.assertPromise;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
@@ -22,32 +26,52 @@ import org.apache.kafka.common.utils.Utils;
 import org.apache.kafka.common.utils.internals.ByteUtils;
 import org.junit.jupiter.api.Test;
 
-/** An open bug that stops the compaction of a partition. */
+/** Batches that can stop the compaction of a partition. */
 class BatchBuilderIssuesTest {
-    /** The producer's raw block has matches at a distance of 33,000 bytes, and the broker writes blocks of 32 KiB. */
+    private interface Encoder {
+        ByteBuffer compressRecords(byte[] records) throws IOException;
+    }
+
+    @Test
+    void rewritesASnappyBatchOfTheReferenceEncoder() throws IOException {
+        ByteBuf batch = createSnappyBatch(16_000, 30_000_000, records -> ByteBuffer.wrap(Snappy.compress(records)));
+        assertThat(batch.readableBytes()).isLessThan(RecordBatches.MAX_BATCH_BYTES);
+
+        assertThatCode(() -> removeFirstRecord(batch)).doesNotThrowAnyException();
+    }
+
     @Test
     @ExpectedFailure("A batch cannot lose a record if the broker cannot compress its survivors into 20 MiB")
-    void rewritesASnappyBatchThatOnlyItsProducerCanCompress() {
-        byte[] block = new byte[33_000];
+    void rewritesASnappyBatchThatOnlyItsProducerCanCompress() throws IOException {
+        ByteBuf batch = createSnappyBatch(33_000, 22_440_000, records -> compressAtDistance(records, 33_000));
+
+        assertPromise("exceeds maxOutputBytes", () -> assertThatCode(() -> removeFirstRecord(batch)).doesNotThrowAnyException());
+    }
+
+    private static void removeFirstRecord(ByteBuf batch) throws IOException {
+        BitSet removedRecords = new BitSet();
+        removedRecords.set(0);
+        List<ByteBuf> output = new ArrayList<>();
+        new BatchBuilder(0, 64 << 10, output::add).addBatch(batch, removedRecords);
+        assertThat(MemoryRecords.readableRecords(output.getLast().nioBuffer()).records()).hasSize(1);
+    }
+
+    /** Returns a batch of two records; the value of the second repeats at {@code distance}. */
+    private static ByteBuf createSnappyBatch(int distance, int valueBytes, Encoder encoder) throws IOException {
+        int blockCount = valueBytes / distance;
+        byte[] block = new byte[distance];
         new Random(1).nextBytes(block);
-        ByteBuffer value = ByteBuffer.allocate(680 * block.length);
-        IntStream.range(0, 680).forEach(_ -> value.put(block));
+        ByteBuffer value = ByteBuffer.allocate(blockCount * block.length);
+        IntStream.range(0, blockCount).forEach(_ -> value.put(block));
         byte[] plain = Utils.toArray(MemoryRecords.withRecords(
                         Compression.NONE, new SimpleRecord(0, new byte[1]), new SimpleRecord(0, value.array()))
                 .buffer());
         ByteBuf batch = Unpooled.buffer()
                 .writeBytes(plain, 0, RecordBatches.HEADER_BYTES)
-                .writeBytes(compressAtDistance(
-                        Arrays.copyOfRange(plain, RecordBatches.HEADER_BYTES, plain.length), block.length));
+                .writeBytes(encoder.compressRecords(Arrays.copyOfRange(plain, RecordBatches.HEADER_BYTES, plain.length)));
         RecordBatches.updateLengthAndCrc(batch.setShort(RecordBatches.ATTRIBUTES_INDEX, CompressionType.SNAPPY.id));
         assertThat(MemoryRecords.readableRecords(batch.nioBuffer()).records()).hasSize(2);
-        BitSet removedRecords = new BitSet();
-        removedRecords.set(0);
-
-        assertPromise(
-                "exceeds maxOutputBytes",
-                () -> assertThatCode(() -> new BatchBuilder(0, 64 << 10, _ -> {}).addBatch(batch, removedRecords))
-                        .doesNotThrowAnyException());
+        return batch;
     }
 
     /** Returns a raw Snappy block in which each 60 bytes are a literal, or a copy from {@code distance} bytes before. */
