@@ -8,8 +8,10 @@
 
 **Fix.** While frames are queued, it closes connections whose frame has been arriving for 2 minutes, the largest first. A minimum rate was rejected, because slow links with small frames do no harm. A first attempt did not count the time for which a connection is throttled, and closed nothing: slow frames are read at intervals by that mechanism.
 
-**Test.** `KafkaListenerTest.evictsATricklingConnectionOnceAnotherFrameWaits` timed out before the fix.
+Other frames then still waited for those 2 minutes. So a frame is also closed if, at its rate of the last 10 s, it would need longer than that to fill its reservation. This minimum rate is proportional to the memory that the frame holds.
 
-**Cost.** While the memory is exhausted, an upload that needs more than 2 minutes is disconnected.
+**Test.** `KafkaListenerTest.evictsATricklingConnectionOnceAnotherFrameWaits` timed out before the first fix. Its limit on the wait, 9 stall timeouts, was exceeded before the second.
 
-**Remaining.** Trickled frames that are queued ahead of a frame still delay it, by 2 minutes each time that they fill the pool.
+**Cost.** While the memory is exhausted, an upload that needs more than 2 minutes is disconnected, also if it is that slow for only 10 s.
+
+**Remaining.** Trickled frames that are queued ahead of a frame delay it by about 10 s each time that they fill the pool. Senders that keep the minimum rate, together a pool in 2 minutes, delay it for longer.

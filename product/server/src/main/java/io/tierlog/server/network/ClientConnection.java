@@ -316,20 +316,20 @@ public final class ClientConnection {
     }
 
     /** Called once per sweep of the shard; returns the number of consecutive sweeps that have found no progress. */
-    int countSweepsWithoutProgress(Duration sweepInterval) {
+    int countSweepsWithoutProgress(Duration sweepInterval, long stallSweepCount) {
         // Only a Produce request waits for the broker; a fetch waits for as long as its client chooses.
         boolean waitsForServer = paced
                 || admission.isWaiting()
                 || (!exchanges.isEmpty() && exchanges.getFirst().allowsPipelining());
         // A trickled frame is throttled nearly all the time, by the pauses between its reads.
         if (!waitsForServer) {
-            admission.countReceiveSweep();
+            admission.countReceiveSweep(frames.getReceivedBytes(), stallSweepCount);
         }
         return progress.countSweep(sweepInterval, memory.getUnwrittenBytes() > 0, throttled || waitsForServer);
     }
 
-    int getFrameSweepCount() {
-        return admission.getReceiveSweepCount();
+    boolean hasOverdueFrame(long stallSweepCount, int timeoutFactor) {
+        return admission.isOverdue(stallSweepCount, timeoutFactor);
     }
 
     long getReservedInputBytes() {

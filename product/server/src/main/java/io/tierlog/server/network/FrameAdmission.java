@@ -50,6 +50,8 @@ final class FrameAdmission {
     private long sampleStartNanos;
     private int sampleStartBytes;
     private int receiveSweepCount;
+    private int windowStartBytes;
+    private int lastWindowBytes;
     private boolean waiting;
     private boolean classified;
     private int lastFrameBytes;
@@ -151,14 +153,25 @@ final class FrameAdmission {
         return pauseMs < MIN_PAUSE_MS ? 0 : (int) Math.min(pauseMs, MAX_PAUSE_MS);
     }
 
-    /** Counts one sweep of the {@link StallDetector} during which the connection did not wait for the broker. */
-    void countReceiveSweep() {
-        receiveSweepCount += reservedBytes > 0 ? 1 : 0;
+    /**
+     * Counts one sweep of the {@link StallDetector} during which the connection did not wait for the broker.
+     *
+     * @param windowSweepCount the number of sweeps over which the rate of the frame is measured
+     */
+    void countReceiveSweep(int receivedBytes, long windowSweepCount) {
+        if (reservedBytes > 0) {
+            if (receiveSweepCount % windowSweepCount == 0) {
+                lastWindowBytes = receiveSweepCount == 0 ? Integer.MAX_VALUE : receivedBytes - windowStartBytes;
+                windowStartBytes = receivedBytes;
+            }
+            receiveSweepCount++;
+        }
     }
 
-    /** Returns for how many such sweeps the current frame has held its reservation. */
-    int getReceiveSweepCount() {
-        return receiveSweepCount;
+    /** Returns whether the current frame has held its reservation for {@code windowCount} windows, or at its latest rate would need longer to fill it. */
+    boolean isOverdue(long windowSweepCount, int windowCount) {
+        return receiveSweepCount >= windowSweepCount * windowCount
+                || (receiveSweepCount > 0 && (long) lastWindowBytes * windowCount < reservedBytes);
     }
 
     int getReservedBytes() {

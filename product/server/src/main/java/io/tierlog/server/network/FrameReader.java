@@ -164,9 +164,14 @@ final class FrameReader {
     /** Returns for how long the incomplete frame of a long upload need not be read, or 0. */
     int computeReadPauseMs() {
         ByteBuf input = Objects.requireNonNull(buffer);
-        int receivedBytes = input.readableBytes() + overflowBytes;
+        int receivedBytes = getReceivedBytes();
         return admission.computeReadPauseMs(
                 receivedBytes, Integer.BYTES + input.getInt(input.readerIndex()) - receivedBytes);
+    }
+
+    /** Returns the size of the unconsumed input. */
+    int getReceivedBytes() {
+        return (buffer == null ? 0 : buffer.readableBytes()) + overflowBytes;
     }
 
     boolean hasInput() {

@@ -12,7 +12,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Closes the connections of one shard that are idle, or that hold memory of an exhausted budget and move no byte. A
- * connection that moves bytes is closed only if its frame is overdue and others wait for its memory. Owned by the shard.
+ * connection that moves bytes is closed only if its frame is overdue, or at its rate would be, and others wait for its memory. Owned by the shard.
  */
 final class StallDetector {
     private static final Logger LOG = LoggerFactory.getLogger(StallDetector.class);
@@ -51,14 +51,14 @@ final class StallDetector {
         List<ClientConnection> stalled = new ArrayList<>();
         List<ClientConnection> overdue = new ArrayList<>();
         for (ClientConnection connection : connections) {
-            int sweepCount = connection.countSweepsWithoutProgress(sweepInterval);
+            int sweepCount = connection.countSweepsWithoutProgress(sweepInterval, stallSweepCount);
             boolean hasOutput = connection.getUnwrittenBytes() > 0;
             if (sweepCount >= idleSweepCount && !connection.hasRequestInFlight()) {
                 idle.add(connection);
             } else if (sweepCount >= stallSweepCount * (hasOutput ? OUTPUT_TIMEOUT_FACTOR : 1)
                     && (hasOutput || connection.getReservedInputBytes() + connection.getUnreservedInputBytes() > 0)) {
                 stalled.add(connection);
-            } else if (connection.getFrameSweepCount() >= stallSweepCount * FRAME_TIMEOUT_FACTOR) {
+            } else if (connection.hasOverdueFrame(stallSweepCount, FRAME_TIMEOUT_FACTOR)) {
                 overdue.add(connection);
             }
         }
