@@ -1,5 +1,6 @@
 package io.tierlog.broker;
 
+import io.tierlog.metadata.BrokerRegistration;
 import io.tierlog.broker.fetch.FetchMemory;
 import io.tierlog.broker.fetch.ShardReads;
 import io.tierlog.broker.partition.PartitionLookup;
@@ -146,6 +147,16 @@ final class Shard implements PartitionLookup {
     @Override
     public ServedPartition getPartition(PartitionId partitionId) {
         return getReplica(partitionId).getServedPartition();
+    }
+
+    @Override
+    public int findRedirectTarget(PartitionId partitionId) {
+        Partition partition = getImage().getPartition(partitionId);
+        if (partition == null || partition.state().isr().contains(brokerId)) {
+            return -1;
+        }
+        BrokerRegistration leader = getImage().getBroker(partition.state().leaderId());
+        return leader != null && leader.brokerId() != brokerId && leader.status() == BrokerRegistration.Status.ACTIVE ? leader.brokerId() : -1;
     }
 
     @Override

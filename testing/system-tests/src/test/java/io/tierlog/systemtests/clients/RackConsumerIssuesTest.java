@@ -23,7 +23,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
 
-/** An open bug of clients that keep a preferred read replica for 5 minutes, whatever it answers. */
+/** Clients that keep a preferred read replica for 5 minutes, whatever error it returns. */
 @Tag("external")
 class RackConsumerIssuesTest {
     private static final TopicPartition PARTITION = new TopicPartition("events", 0);
@@ -32,14 +32,44 @@ class RackConsumerIssuesTest {
     final TestCluster cluster = new TestCluster().setControllerCount(1).setBrokerCount(2);
 
     @Test
-    @ExpectedFailure(value = "kcat keeps fetching from a follower whose replica has moved", timingDependent = true)
     void deliversARecordAfterTheFollowerInTheRackIsRemoved(@TempDir Path directory) throws Exception {
         TestClients clients = cluster.start();
+        Path output = startRackConsumer(clients, directory);
+
+        clients.getAdmin()
+                .alterPartitionReassignments(Map.of(PARTITION, Optional.of(new NewPartitionReassignment(List.of(1)))))
+                .all()
+                .get();
+        Conditions.waitUntil(
+                "the follower is removed",
+                () -> clients.describePartition(PARTITION).replicas().equals(List.of(1)));
+        clients.produceValues(PARTITION, List.of("after"));
+
+        Conditions.waitUntil("kcat has the second record", () -> Files.readString(output).contains("after"));
+    }
+
+    @Test
+    @ExpectedFailure(value = "kcat keeps fetching from a follower that is killed", timingDependent = true)
+    void deliversARecordAfterTheFollowerInTheRackIsKilled(@TempDir Path directory) throws Exception {
+        TestClients clients = cluster.start();
+        Path output = startRackConsumer(clients, directory);
+
+        cluster.killNodes(NodeName.nameBroker(2));
+        clients.produceValues(PARTITION, List.of("after"));
+
+        assertPromise(() -> Conditions.waitUntil(
+                "kcat has the second record",
+                Duration.ofSeconds(10),
+                () -> Files.readString(output).contains("after")));
+    }
+
+    /** Returns the output file of a kcat process that has read the first record from broker 2. */
+    private Path startRackConsumer(TestClients clients, Path directory) throws Exception {
         NodeName follower = NodeName.nameBroker(2);
         cluster.stopNodes(follower);
         NodeSettings.changeSetting(cluster, "rack", "west", follower);
         cluster.startNodes(follower);
-        clients.createTopic(new NewTopic(PARTITION.topic(), Map.of(0, List.of(1, 2))));
+        clients.createTopic(new NewTopic(PARTITION.topic(), Map.of(0, List.of(1, 2))).configs(Map.of("min.insync.replicas", "1")));
         clients.waitForFullIsr(PARTITION.topic());
         clients.produceValues(PARTITION, List.of("before"));
         Path output = directory.resolve("records");
@@ -56,19 +86,6 @@ class RackConsumerIssuesTest {
         cluster.<AutoCloseable>addResource(() -> consumer.destroyForcibly().waitFor());
         Conditions.waitUntil(
                 "kcat has the first record", () -> Files.readString(output).contains("before"));
-
-        clients.getAdmin()
-                .alterPartitionReassignments(Map.of(PARTITION, Optional.of(new NewPartitionReassignment(List.of(1)))))
-                .all()
-                .get();
-        Conditions.waitUntil(
-                "the follower is removed",
-                () -> clients.describePartition(PARTITION).replicas().equals(List.of(1)));
-        clients.produceValues(PARTITION, List.of("after"));
-
-        assertPromise(() -> Conditions.waitUntil(
-                "kcat has the second record",
-                Duration.ofSeconds(10),
-                () -> Files.readString(output).contains("after")));
+        return output;
     }
 }
