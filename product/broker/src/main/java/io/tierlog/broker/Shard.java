@@ -1,6 +1,5 @@
 package io.tierlog.broker;
 
-import io.tierlog.metadata.BrokerRegistration;
 import io.tierlog.broker.fetch.FetchMemory;
 import io.tierlog.broker.fetch.ShardReads;
 import io.tierlog.broker.partition.PartitionLookup;
@@ -14,6 +13,7 @@ import io.tierlog.common.io.EventLoop;
 import io.tierlog.common.io.NodeEnvironment;
 import io.tierlog.common.io.Slices;
 import io.tierlog.common.io.Worker;
+import io.tierlog.metadata.BrokerRegistration;
 import io.tierlog.metadata.MetadataImage;
 import io.tierlog.metadata.Partition;
 import io.tierlog.metadata.Topic;
@@ -156,7 +156,9 @@ final class Shard implements PartitionLookup {
             return -1;
         }
         BrokerRegistration leader = getImage().getBroker(partition.state().leaderId());
-        return leader != null && leader.brokerId() != brokerId && leader.status() == BrokerRegistration.Status.ACTIVE ? leader.brokerId() : -1;
+        return leader != null && leader.brokerId() != brokerId && leader.status() == BrokerRegistration.Status.ACTIVE
+                ? leader.brokerId()
+                : -1;
     }
 
     @Override

@@ -1,7 +1,6 @@
 package io.tierlog.localstore;
 
 import static io.tierlog.localstore.proxy.FaultRule.injectFault;
-import static io.tierlog.simulatedio.ExpectedFailures.assertPromise;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -20,7 +19,6 @@ import io.tierlog.objectstore.ObjectStoreException.Reason;
 import io.tierlog.objectstore.s3.S3Clients;
 import io.tierlog.objectstore.s3.S3Config;
 import io.tierlog.objectstore.s3.S3ObjectStore;
-import io.tierlog.simulatedio.ExpectedFailure;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.ByteBuffer;

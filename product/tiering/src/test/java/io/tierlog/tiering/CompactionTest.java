@@ -1,6 +1,5 @@
 package io.tierlog.tiering;
 
-import static io.tierlog.simulatedio.ExpectedFailures.assertPromise;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.github.luben.zstd.Zstd;
@@ -18,7 +17,6 @@ import io.tierlog.metadata.OpenUpload;
 import io.tierlog.metadata.RemoteSegment;
 import io.tierlog.metadata.rpc.ControllerRequest;
 import io.tierlog.objectformat.ObjectKeys;
-import io.tierlog.simulatedio.ExpectedFailure;
 import io.tierlog.storage.TimestampMatch;
 import io.tierlog.tiering.compaction.CompactorConfig;
 import io.tierlog.tiering.read.ColdReadConfig;

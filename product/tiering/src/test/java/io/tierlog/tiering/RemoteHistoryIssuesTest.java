@@ -1,13 +1,9 @@
 package io.tierlog.tiering;
 
-import static org.assertj.core.api.Assertions.tuple;
-import org.apache.kafka.common.record.internal.Record;
-import org.apache.kafka.common.utils.Utils;
-import org.assertj.core.groups.Tuple;
-import java.util.List;
 import static io.tierlog.simulatedio.ExpectedFailures.assertPromise;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
+import static org.assertj.core.api.Assertions.tuple;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufOutputStream;
@@ -22,14 +18,18 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.List;
 import java.util.stream.IntStream;
 import java.util.zip.GZIPOutputStream;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.record.internal.CompressionType;
 import org.apache.kafka.common.record.internal.DefaultRecordBatch;
 import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.Record;
 import org.apache.kafka.common.record.internal.Records;
 import org.apache.kafka.common.record.internal.SimpleRecord;
+import org.apache.kafka.common.utils.Utils;
+import org.assertj.core.groups.Tuple;
 import org.junit.jupiter.api.Test;
 
 /** Open bugs of the scrubber, compaction and cold reads. */
@@ -97,9 +97,13 @@ class RemoteHistoryIssuesTest {
         batch.setInt(
                 DefaultRecordBatch.CRC_OFFSET,
                 Checksums.computeCrc32c(batch.nioBuffer(attributesIndex, batch.readableBytes() - attributesIndex)));
-        List<Tuple> expectedRecords = Utils.toList(MemoryRecords.readableRecords(batch.nioBuffer()).records().iterator()).stream()
-                .map(record -> tuple(record.offset(), record.timestamp(), record.value()))
-                .toList();
+        List<Tuple> expectedRecords =
+                Utils.toList(MemoryRecords.readableRecords(batch.nioBuffer())
+                                .records()
+                                .iterator())
+                        .stream()
+                        .map(record -> tuple(record.offset(), record.timestamp(), record.value()))
+                        .toList();
         assertThat(expectedRecords).hasSize(2);
         fixture.appendBatch(0, batch);
         fixture.leader.closeSegment(0);

@@ -125,8 +125,11 @@ final class PartitionFetcher implements ServedPartition.Watcher, OffsetReader {
         } catch (RequestException e) {
             result.requireImmediateResponse();
             // kcat and KafkaJS, which send no leader epoch, leave a preferred replica only if it names another one.
-            int leaderId = e.getError() == Errors.NOT_LEADER_OR_FOLLOWER && position.leaderEpoch() < 0 && hasRack(result.getOptions())
-                    ? partitions.findRedirectTarget(partitionId) : -1;
+            int leaderId = e.getError() == Errors.NOT_LEADER_OR_FOLLOWER
+                            && position.leaderEpoch() < 0
+                            && hasRack(result.getOptions())
+                    ? partitions.findRedirectTarget(partitionId)
+                    : -1;
             addEmptyEntry(result, leaderId < 0 ? e.getError() : Errors.NONE, leaderId);
             queued = true;
         }

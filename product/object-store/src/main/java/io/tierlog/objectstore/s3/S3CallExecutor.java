@@ -1,6 +1,5 @@
 package io.tierlog.objectstore.s3;
 
-import java.util.function.BooleanSupplier;
 import io.tierlog.common.Metrics;
 import io.tierlog.common.io.Threads;
 import io.tierlog.objectstore.ObjectStoreException;
@@ -18,6 +17,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.BooleanSupplier;
 import javax.net.ssl.SSLHandshakeException;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.awscore.AwsRequestOverrideConfiguration;
@@ -42,6 +42,7 @@ final class S3CallExecutor implements AutoCloseable {
     }
 
     private static final String ABSENT_UPLOAD_ID = "probe";
+
     private interface StoreProbe {
         boolean isStoreAnswering() throws IOException;
     }
@@ -95,17 +96,26 @@ final class S3CallExecutor implements AutoCloseable {
      * @param cold runs it on a thread that yields the CPU to live traffic; the callers bound the number of such calls
      * @param hasProgress whether the response has begun
      */
-    <T> CompletableFuture<T> submitDownload(String key, int bodyBytes, boolean cold, BooleanSupplier hasProgress, Call<T> call) {
-        return submitTask(cold ? coldExecutor : executor, "GetObject", key, () -> executeTransfer(
-                downloadTimeouts, bodyBytes, hasProgress::getAsBoolean, call));
+    <T> CompletableFuture<T> submitDownload(
+            String key, int bodyBytes, boolean cold, BooleanSupplier hasProgress, Call<T> call) {
+        return submitTask(
+                cold ? coldExecutor : executor,
+                "GetObject",
+                key,
+                () -> executeTransfer(downloadTimeouts, bodyBytes, hasProgress::getAsBoolean, call));
     }
 
     /** As {@link #submitCall}, for a call that sends {@code bodyBytes}, with a timeout of {@link TransferTimeouts}. */
     <T> CompletableFuture<T> submitUpload(String operation, String key, int bodyBytes, Call<T> call) {
-        return submitTask(executor, operation, key, () -> executeTransfer(uploadTimeouts, bodyBytes, () -> isStoreAnswering(key), call));
+        return submitTask(
+                executor,
+                operation,
+                key,
+                () -> executeTransfer(uploadTimeouts, bodyBytes, () -> isStoreAnswering(key), call));
     }
 
-    private <T> T executeTransfer(TransferTimeouts timeouts, int bodyBytes, StoreProbe probe, Call<T> call) throws IOException {
+    private <T> T executeTransfer(TransferTimeouts timeouts, int bodyBytes, StoreProbe probe, Call<T> call)
+            throws IOException {
         Duration timeout = timeouts.getTimeout(bodyBytes);
         boolean isExtended = timeout.compareTo(config.computeTimeout(bodyBytes)) > 0;
         long startNanos = System.nanoTime();

@@ -1,7 +1,5 @@
 package io.tierlog.objectstore.s3;
 
-import software.amazon.awssdk.core.sync.ResponseTransformer;
-import java.util.concurrent.atomic.AtomicBoolean;
 import io.netty.buffer.ByteBufInputStream;
 import io.netty.buffer.Unpooled;
 import io.tierlog.common.Metrics;
@@ -20,12 +18,14 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.awscore.AwsRequestOverrideConfiguration;
 import software.amazon.awssdk.awscore.retry.AwsRetryStrategy;
 import software.amazon.awssdk.core.SdkPlugin;
 import software.amazon.awssdk.core.sync.RequestBody;
+import software.amazon.awssdk.core.sync.ResponseTransformer;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.ChecksumAlgorithm;
 import software.amazon.awssdk.services.s3.model.CompletedPart;
@@ -184,10 +184,11 @@ public final class S3ObjectStore implements ObjectStore {
         AtomicBoolean hasResponse = new AtomicBoolean();
         return executor.submitDownload(key, UNKNOWN_BODY_BYTES, false, hasResponse::get, (client, timeout) -> {
             byte[] content = client.getObject(
-                    request -> request.bucket(bucket).key(key).overrideConfiguration(timeout),
-                    (response, body) -> {
+                    request -> request.bucket(bucket).key(key).overrideConfiguration(timeout), (response, body) -> {
                         hasResponse.set(true);
-                        return ResponseTransformer.<GetObjectResponse>toBytes().transform(response, body).asByteArrayUnsafe();
+                        return ResponseTransformer.<GetObjectResponse>toBytes()
+                                .transform(response, body)
+                                .asByteArrayUnsafe();
                     });
             downloadedBytes.add(content.length);
             return content;
@@ -202,7 +203,11 @@ public final class S3ObjectStore implements ObjectStore {
         }
         String range = position + "-" + (position + target.remaining() - 1);
         AtomicBoolean hasResponse = new AtomicBoolean();
-        return executor.submitDownload(key, target.remaining(), true, hasResponse::get,
+        return executor.submitDownload(
+                key,
+                target.remaining(),
+                true,
+                hasResponse::get,
                 // The timeout covers the body only if a response transformer reads it.
                 (client, timeout) -> client.getObject(
                         request -> request.bucket(bucket)

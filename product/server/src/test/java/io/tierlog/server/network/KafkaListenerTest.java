@@ -1,14 +1,12 @@
 package io.tierlog.server.network;
 
 import static io.tierlog.server.network.ScriptedServer.waitUntil;
-import static io.tierlog.simulatedio.ExpectedFailures.assertPromise;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tierlog.common.config.ClusterSecret;
 import io.tierlog.common.io.Worker;
 import io.tierlog.metadata.access.AccessPolicy;
 import io.tierlog.server.network.ScriptedServer.Request;
-import io.tierlog.simulatedio.ExpectedFailure;
 import java.io.ByteArrayOutputStream;
 import java.io.DataInputStream;
 import java.io.IOException;
@@ -218,7 +216,9 @@ class KafkaListenerTest {
 
         server.takeRequest().respond(SMALL);
 
-        assertThat(Duration.ofNanos(System.nanoTime() - startNanos)).as("the wait, which is 12 s if only the frame's age counts").isLessThan(Duration.ofSeconds(9));
+        assertThat(Duration.ofNanos(System.nanoTime() - startNanos))
+                .as("the wait, which is 12 s if only the frame's age counts")
+                .isLessThan(Duration.ofSeconds(9));
         readResponse(waiting, 2);
         upload.join();
         waitUntil(trickle::isCompletedExceptionally);

@@ -1,6 +1,5 @@
 package io.tierlog.storage.batch;
 
-import org.xerial.snappy.SnappyOutputStream;
 import com.github.luben.zstd.ZstdOutputStreamNoFinalizer;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -13,6 +12,7 @@ import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.compress.Lz4BlockOutputStream;
 import org.apache.kafka.common.record.internal.CompressionType;
 import org.apache.kafka.common.utils.internals.ByteBufferOutputStream;
+import org.xerial.snappy.SnappyOutputStream;
 
 /** A growing heap buffer that has space for a batch header, followed by records that pass through a codec. */
 final class BatchOutput {

@@ -18,7 +18,9 @@ public final class GzipMembers {
 
     /** Returns whether the readable bytes of {@code batches} have a gzip batch. It reads only the headers. */
     public static boolean hasGzipBatch(ByteBuf batches) {
-        for (int index = batches.readerIndex(); index < batches.writerIndex(); index += RecordBatches.getSizeBytes(batches, index)) {
+        for (int index = batches.readerIndex();
+                index < batches.writerIndex();
+                index += RecordBatches.getSizeBytes(batches, index)) {
             if (RecordBatches.getCodecId(batches, index) == CompressionType.GZIP.id) {
                 return true;
             }
@@ -30,11 +32,19 @@ public final class GzipMembers {
     public static ByteBuf mergeMembers(ByteBuf batches) {
         List<ByteBuf> parts = new ArrayList<>();
         int copiedIndex = batches.readerIndex();
-        for (int index = batches.readerIndex(); index < batches.writerIndex(); index += RecordBatches.getSizeBytes(batches, index)) {
+        for (int index = batches.readerIndex();
+                index < batches.writerIndex();
+                index += RecordBatches.getSizeBytes(batches, index)) {
             ByteBuf batch = batches.slice(index, RecordBatches.getSizeBytes(batches, index));
-            if (RecordBatches.getCodecId(batch, 0) == CompressionType.GZIP.id && hasSecondMagic(batch) && !hasOneMember(batch)) {
+            if (RecordBatches.getCodecId(batch, 0) == CompressionType.GZIP.id
+                    && hasSecondMagic(batch)
+                    && !hasOneMember(batch)) {
                 parts.add(batches.slice(copiedIndex, index - copiedIndex));
-                parts.add(BatchRecompressor.recompressBatch(batch, CompressionType.GZIP.id, CompressionType.GZIP.maxLevel(), 2 * RecordBatches.MAX_BATCH_BYTES));
+                parts.add(BatchRecompressor.recompressBatch(
+                        batch,
+                        CompressionType.GZIP.id,
+                        CompressionType.GZIP.maxLevel(),
+                        2 * RecordBatches.MAX_BATCH_BYTES));
                 copiedIndex = index + batch.readableBytes();
             }
         }
@@ -42,7 +52,8 @@ public final class GzipMembers {
             return batches.retain();
         }
         parts.add(batches.slice(copiedIndex, batches.writerIndex() - copiedIndex));
-        ByteBuf copy = batches.alloc().directBuffer(parts.stream().mapToInt(ByteBuf::readableBytes).sum());
+        ByteBuf copy = batches.alloc()
+                .directBuffer(parts.stream().mapToInt(ByteBuf::readableBytes).sum());
         parts.forEach(copy::writeBytes);
         return copy;
     }

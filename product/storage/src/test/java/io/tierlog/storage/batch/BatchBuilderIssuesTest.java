@@ -1,9 +1,5 @@
 package io.tierlog.storage.batch;
 
-import org.xerial.snappy.Snappy;
-import java.util.ArrayList;
-import java.util.List;
-import java.io.IOException;
 import static io.tierlog.simulatedio.ExpectedFailures.assertPromise;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
@@ -12,10 +8,13 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.tierlog.common.format.RecordBatches;
 import io.tierlog.simulatedio.ExpectedFailure;
+import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.compress.Compression;
@@ -25,6 +24,7 @@ import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.apache.kafka.common.utils.Utils;
 import org.apache.kafka.common.utils.internals.ByteUtils;
 import org.junit.jupiter.api.Test;
+import org.xerial.snappy.Snappy;
 
 /** Batches that can stop the compaction of a partition. */
 class BatchBuilderIssuesTest {
@@ -45,7 +45,9 @@ class BatchBuilderIssuesTest {
     void rewritesASnappyBatchThatOnlyItsProducerCanCompress() throws IOException {
         ByteBuf batch = createSnappyBatch(33_000, 22_440_000, records -> compressAtDistance(records, 33_000));
 
-        assertPromise("exceeds maxOutputBytes", () -> assertThatCode(() -> removeFirstRecord(batch)).doesNotThrowAnyException());
+        assertPromise(
+                "exceeds maxOutputBytes",
+                () -> assertThatCode(() -> removeFirstRecord(batch)).doesNotThrowAnyException());
     }
 
     private static void removeFirstRecord(ByteBuf batch) throws IOException {
@@ -53,7 +55,8 @@ class BatchBuilderIssuesTest {
         removedRecords.set(0);
         List<ByteBuf> output = new ArrayList<>();
         new BatchBuilder(0, 64 << 10, output::add).addBatch(batch, removedRecords);
-        assertThat(MemoryRecords.readableRecords(output.getLast().nioBuffer()).records()).hasSize(1);
+        assertThat(MemoryRecords.readableRecords(output.getLast().nioBuffer()).records())
+                .hasSize(1);
     }
 
     /** Returns a batch of two records; the value of the second repeats at {@code distance}. */
@@ -68,7 +71,8 @@ class BatchBuilderIssuesTest {
                 .buffer());
         ByteBuf batch = Unpooled.buffer()
                 .writeBytes(plain, 0, RecordBatches.HEADER_BYTES)
-                .writeBytes(encoder.compressRecords(Arrays.copyOfRange(plain, RecordBatches.HEADER_BYTES, plain.length)));
+                .writeBytes(
+                        encoder.compressRecords(Arrays.copyOfRange(plain, RecordBatches.HEADER_BYTES, plain.length)));
         RecordBatches.updateLengthAndCrc(batch.setShort(RecordBatches.ATTRIBUTES_INDEX, CompressionType.SNAPPY.id));
         assertThat(MemoryRecords.readableRecords(batch.nioBuffer()).records()).hasSize(2);
         return batch;

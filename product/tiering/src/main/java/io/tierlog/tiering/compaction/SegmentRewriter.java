@@ -1,6 +1,5 @@
 package io.tierlog.tiering.compaction;
 
-import org.jspecify.annotations.Nullable;
 import io.tierlog.metadata.RemoteSegment;
 import io.tierlog.metadata.TopicConfig;
 import io.tierlog.tiering.context.RemoteChain;
@@ -10,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Replaces the marked segments of one pass, in offset order, by compacted objects of up to {@code segment.bytes}. A segment
@@ -100,7 +100,8 @@ final class SegmentRewriter {
                 && groupBytes + sizeBytes <= config.segmentBytes()
                 // Each interval lies inside one of every larger size, so repeated merges cannot move a record from one
                 // to the next.
-                && (oldestSurvivor == null || entry.commitTimeMs() / intervalMs == oldestSurvivor.commitTimeMs() / intervalMs)
+                && (oldestSurvivor == null
+                        || entry.commitTimeMs() / intervalMs == oldestSurvivor.commitTimeMs() / intervalMs)
                 && Objects.equals(chain.findPage(firstEntry.startOffset()), chain.findPage(entry.startOffset()));
     }
 }

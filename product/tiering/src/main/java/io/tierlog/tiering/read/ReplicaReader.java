@@ -1,6 +1,5 @@
 package io.tierlog.tiering.read;
 
-import io.tierlog.storage.batch.GzipMembers;
 import io.netty.buffer.ByteBuf;
 import io.tierlog.common.RequestException;
 import io.tierlog.common.format.RecordBatches;
@@ -11,6 +10,7 @@ import io.tierlog.metadata.Topic;
 import io.tierlog.storage.LocalLog;
 import io.tierlog.storage.LocalSegment;
 import io.tierlog.storage.TimestampMatch;
+import io.tierlog.storage.batch.GzipMembers;
 import io.tierlog.tiering.context.ReadInputs;
 import io.tierlog.tiering.health.RetryPolicy;
 import io.tierlog.tiering.health.StoreHealth;
@@ -116,12 +116,14 @@ public final class ReplicaReader {
                                                                     "The read was abandoned, or its tier has changed"))
                                                     : createResult(
                                                             attemptRead(
-                                                                    offset,
-                                                                    limitOffset,
-                                                                    boundedMaxBytes,
-                                                                    remoteOnly,
-                                                                    clientKey,
-                                                                    isAbandoned).thenCompose(batches -> mergeGzipMembers(batches, clientKey)),
+                                                                            offset,
+                                                                            limitOffset,
+                                                                            boundedMaxBytes,
+                                                                            remoteOnly,
+                                                                            clientKey,
+                                                                            isAbandoned)
+                                                                    .thenCompose(batches ->
+                                                                            mergeGzipMembers(batches, clientKey)),
                                                             stable
                                                                     ? new AbortedTransactionLookup(
                                                                             coldReads,
@@ -144,7 +146,9 @@ public final class ReplicaReader {
 
     private CompletableFuture<ByteBuf> mergeGzipMembers(ByteBuf batches, String clientKey) {
         return GzipMembers.hasGzipBatch(batches)
-                ? Futures.completeOn(replica.getEventLoop(), coldReads.runLocalTask(clientKey, () -> GzipMembers.mergeMembers(batches)))
+                ? Futures.completeOn(
+                                replica.getEventLoop(),
+                                coldReads.runLocalTask(clientKey, () -> GzipMembers.mergeMembers(batches)))
                         .whenComplete((_, _) -> batches.release())
                 : CompletableFuture.completedFuture(batches);
     }

@@ -47,6 +47,9 @@ public final class InvariantChecker {
         private final CompactionCheck compaction;
         private long checkedOffset;
 
+        /** The highest committed offset of the earlier images, which a restore can lack. */
+        private long witnessedEndOffset;
+
         private @Nullable Partition partition;
         private @Nullable TopicConfig config;
 
@@ -225,6 +228,10 @@ public final class InvariantChecker {
             observation.partition = partition;
             if (image != checkedImage) {
                 observation.config = getConfig(observation);
+                observation.witnessedEndOffset = Math.max(
+                        observation.witnessedEndOffset,
+                        image.getCommittedLog(observation.history.getPartitionId())
+                                .endOffset());
             }
         }
         if (image != checkedImage) {
@@ -246,7 +253,7 @@ public final class InvariantChecker {
             long committedEndOffset = checkedImage.getCommittedLog(partitionId).endOffset();
             survivalCheck.checkGaps(partitionId, lostRanges, committedEndOffset);
             lostRanges.forEach(gap -> tailCheck.checkGap(partitionId, gap));
-            long observableEndOffset = hasRemoteAck(observation) ? committedEndOffset : Long.MAX_VALUE;
+            long observableEndOffset = hasRemoteAck(observation) ? observation.witnessedEndOffset : Long.MAX_VALUE;
             lostRanges.forEach(gap -> observation.history.addGap(gap, observableEndOffset));
         }
         newGaps.forEach(observation.commits::addGap);

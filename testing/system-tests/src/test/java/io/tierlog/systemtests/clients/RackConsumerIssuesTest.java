@@ -45,7 +45,8 @@ class RackConsumerIssuesTest {
                 () -> clients.describePartition(PARTITION).replicas().equals(List.of(1)));
         clients.produceValues(PARTITION, List.of("after"));
 
-        Conditions.waitUntil("kcat has the second record", () -> Files.readString(output).contains("after"));
+        Conditions.waitUntil(
+                "kcat has the second record", () -> Files.readString(output).contains("after"));
     }
 
     @Test
@@ -69,7 +70,8 @@ class RackConsumerIssuesTest {
         cluster.stopNodes(follower);
         NodeSettings.changeSetting(cluster, "rack", "west", follower);
         cluster.startNodes(follower);
-        clients.createTopic(new NewTopic(PARTITION.topic(), Map.of(0, List.of(1, 2))).configs(Map.of("min.insync.replicas", "1")));
+        clients.createTopic(
+                new NewTopic(PARTITION.topic(), Map.of(0, List.of(1, 2))).configs(Map.of("min.insync.replicas", "1")));
         clients.waitForFullIsr(PARTITION.topic());
         clients.produceValues(PARTITION, List.of("before"));
         Path output = directory.resolve("records");
