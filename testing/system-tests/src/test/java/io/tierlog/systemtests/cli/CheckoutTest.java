@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.NewTopic;
@@ -125,7 +126,7 @@ class CheckoutTest {
                         .stderr())
                 .contains("building");
         TopicPartition partition = new TopicPartition("events", 0);
-        clients.createTopic(new NewTopic(partition.topic(), 1, (short) 1));
+        clients.createTopic(new NewTopic(partition.topic(), 1, (short) 1).configs(Map.of("remote.ack.enable", "false")));
         clients.produceValues(partition, List.of("value"));
         assertThat(clients.readValues(partition)).containsExactly("value");
 

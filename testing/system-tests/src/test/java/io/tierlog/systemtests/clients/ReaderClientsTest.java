@@ -39,7 +39,7 @@ class ReaderClientsTest {
 
     @RegisterExtension
     final TestCluster cluster =
-            new TestCluster().useLocalAcknowledgements().setControllerCount(1).setReaderCount(2);
+            new TestCluster().setControllerCount(1).setReaderCount(2);
 
     @TempDir
     Path directory;
@@ -55,7 +55,7 @@ class ReaderClientsTest {
     /** The topic replaces a deleted one of its name, has lost its start to retention, and has a gap. No broker runs. */
     @Test
     void readsHistoryWhileAReaderIsKilled() throws Exception {
-        TestClients clients = cluster.start();
+        TestClients clients = cluster.useLocalAcknowledgements().start();
         TestClients readers = cluster.createReaderClients();
         createTopic(clients);
         writeRecords(clients, "deleted");
