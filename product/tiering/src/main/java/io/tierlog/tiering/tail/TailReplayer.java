@@ -35,10 +35,11 @@ public final class TailReplayer {
             ObjectReader reader,
             BlockCodec codec,
             RetryPolicy retryPolicy,
-            RetainedCopies retainedCopies) {
+            RetainedCopies retainedCopies,
+            long indexMemoryBytes) {
         this.retainedCopies = retainedCopies;
         this.reads = new TailReads(reader, codec, retryPolicy);
-        this.catalog = new TailCatalog(brokerId, loop, store, reads);
+        this.catalog = new TailCatalog(brokerId, loop, store, reads, indexMemoryBytes);
     }
 
     /**
@@ -59,6 +60,7 @@ public final class TailReplayer {
         Partition partition = image.getPartition(partitionId);
         TailRecovery recovery = partition == null ? null : partition.state().recovery();
         boolean skipsUnreadable = recovery != null && recovery.skipsUnreadable();
+        catalog.enqueuePartition(partitionId);
         slots.runWithPermit(shardLoop, partitionId, 1, () -> {
             shardLoop.handleCompletion(
                     catalog.listSections(image, partitionId),
