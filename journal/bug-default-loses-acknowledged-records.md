@@ -10,6 +10,7 @@
 That entry precedes every broker's session, so it covers an upgrade and a restore. `__consumer_offsets` does not follow it, because its coordinators choose which answers wait.
 
 **Test.** `LostTailIssuesTest.keepsAnAcknowledgedRecordAfterTheLossOfEveryDisk`, `RestoreIssuesTest.knowsEveryTopicThatHasAcknowledgedARecord` and `TransactionIssuesTest.keepsATransactionAtomicAcrossALostTail` were
-expected failures, and pass now. `RemoteAckDefaultTest` covers earlier topics, a restore and the opt-out. Fault tests that write without the store, or need a lost tail, run with the opt-out.
+expected failures, and pass now. `RemoteAckDefaultTest` covers earlier topics, a restore and the opt-out.
+`DefaultDurabilityTest` erases or rolls back every broker's disk under load on real processes, with and without the controllers. Fault tests that write without the store, or need a lost tail, run with the opt-out.
 
 **Cost.** Every acknowledgement, offset commit and live read takes one to two PUTs longer. A store outage refuses writes with `acks=all` and offset commits. A busy broker sends up to 40 PUTs a second.

@@ -1,8 +1,8 @@
 # The replay of a long tail exhausted a broker's heap
 
-**Found by** two independent testers (models), of the core and of the operator's tools, and by reading, when `remote.ack.enable` became the default.
+**Found by** reading, when `remote.ack.enable` became the default.
 
-**How it showed.** After small writes to thousands of partitions and the loss of every disk, `partition recover` ended brokers with `OutOfMemoryError`.
+**How it showed.** By calculation: 15 minutes of 30 objects a second, with 200 written partitions on a broker, are 5.4 million sections or 900 MB.
 
 **Cause.** A broker kept the sections of every partition that it might recover in memory, at 168 bytes each. With `remote.ack.enable`, a stream has up to 40 objects a second instead of one,
 and each has a section for every partition that was written.
