@@ -88,7 +88,14 @@ public final class BrokerTiering {
                 config.chunkBytes(),
                 config.uploads().getTailObjectBytes());
         this.tailReplayer = new TailReplayer(
-                brokerId, loop, store, coldReads.createObjectReader("tail-replay"), codec, retryPolicy, retainedCopies, config.coldReads().indexCacheBytes());
+                brokerId,
+                loop,
+                store,
+                coldReads.createObjectReader("tail-replay"),
+                codec,
+                retryPolicy,
+                retainedCopies,
+                config.coldReads().indexCacheBytes());
         this.verifier = new HistoryVerifier(store, health, codec, retryPolicy, loop, coldReads);
         this.components = new PartitionComponents(
                 controller,

@@ -12,6 +12,7 @@ import io.tierlog.server.operator.ClusterDescription.PartitionEntry;
 import io.tierlog.server.operator.ClusterDescription.TopicEntry;
 import io.tierlog.server.operator.OperatorClient;
 import io.tierlog.server.operator.OperatorRequest;
+import io.tierlog.server.status.ClusterStatus;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -19,6 +20,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.apache.kafka.common.TopicPartition;
@@ -264,21 +266,39 @@ public final class PartitionCommand {
                     : plannedGap;
         }
 
-        /** Waits for as long as the upload of the kept logs makes progress. */
+        /** Waits for as long as the replay or the upload of the kept logs makes progress. */
         private void waitForWritableLeaders(OperatorClient client, List<TopicPartition> partitions)
                 throws IOException, InterruptedException {
             Map<TopicPartition, Long> pendingOffsets = fetchPendingOffsets(client, partitions);
+            List<Long> logEndOffsets = List.of();
             while (!pendingOffsets.isEmpty()) {
                 Map<TopicPartition, Long> previousOffsets = pendingOffsets;
                 if (!Polling.waitUntil(
                         PROGRESS_TIMEOUT,
                         () -> !fetchPendingOffsets(client, partitions).equals(previousOffsets))) {
-                    throw new CommandException(
-                            "The recovery of %s has made no progress for %d s. It continues by itself when the object store and the broker with the kept log are available; see 'tierlog status'. If that broker is lost, run this command again"
-                                    .formatted(pendingOffsets.keySet(), PROGRESS_TIMEOUT.toSeconds()));
+                    List<Long> previousEndOffsets = logEndOffsets;
+                    logEndOffsets = fetchLogEndOffsets(client, pendingOffsets.keySet());
+                    if (logEndOffsets.equals(previousEndOffsets)) {
+                        throw new CommandException(
+                                "The recovery of %s has made no progress for %d s. It continues by itself when the object store and the broker with the kept log are available; see 'tierlog status'. If that broker is lost, run this command again"
+                                        .formatted(pendingOffsets.keySet(), PROGRESS_TIMEOUT.toSeconds()));
+                    }
                 }
                 pendingOffsets = fetchPendingOffsets(client, partitions);
             }
+        }
+
+        /** Returns the end offsets of the leaders of {@code partitions} that answer. A replay of tail objects raises them. */
+        private static List<Long> fetchLogEndOffsets(OperatorClient client, Set<TopicPartition> partitions)
+                throws IOException, InterruptedException {
+            return ClusterStatus.fetchStatus(client).topics().stream()
+                    .flatMap(topic -> topic.partitions().stream()
+                            .filter(partition -> partitions.contains(new TopicPartition(
+                                    topic.name(), partition.metadata().index()))))
+                    .map(ClusterStatus.Partition::leaderReplica)
+                    .filter(Objects::nonNull)
+                    .map(replica -> replica.endOffset())
+                    .toList();
         }
 
         /** Returns the remote end offsets of those {@code partitions} whose recovery is running. */

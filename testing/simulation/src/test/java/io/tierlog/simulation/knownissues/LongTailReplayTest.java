@@ -36,8 +36,10 @@ class LongTailReplayTest extends KnownIssueFixture {
             return StoreFault.NONE;
         });
 
-        partitionIds.forEach(partitionId -> cluster.sendToController(new ControllerRequest.RecoverPartition(partitionId)));
-        simulation.runUntil(() -> partitionIds.stream().allMatch(partitionId -> getState(partitionId).hasWritableLeader()));
+        partitionIds.forEach(
+                partitionId -> cluster.sendToController(new ControllerRequest.RecoverPartition(partitionId)));
+        simulation.runUntil(() -> partitionIds.stream()
+                .allMatch(partitionId -> getState(partitionId).hasWritableLeader()));
 
         partitionIds.forEach(
                 partitionId -> assertThat(consumeValues(partitionId).values()).containsExactlyElementsOf(VALUES));

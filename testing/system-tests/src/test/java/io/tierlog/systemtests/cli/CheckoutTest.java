@@ -126,7 +126,8 @@ class CheckoutTest {
                         .stderr())
                 .contains("building");
         TopicPartition partition = new TopicPartition("events", 0);
-        clients.createTopic(new NewTopic(partition.topic(), 1, (short) 1).configs(Map.of("remote.ack.enable", "false")));
+        clients.createTopic(
+                new NewTopic(partition.topic(), 1, (short) 1).configs(Map.of("remote.ack.enable", "false")));
         clients.produceValues(partition, List.of("value"));
         assertThat(clients.readValues(partition)).containsExactly("value");
 

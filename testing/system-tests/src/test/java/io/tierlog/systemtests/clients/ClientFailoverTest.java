@@ -74,8 +74,10 @@ class ClientFailoverTest {
         Pipeline(ClientProgram client) throws Exception {
             this.client = client;
             topic = client.name();
-            // Sarama sends one record per request here, which cannot keep up with RECORD_INTERVAL if each waits for a PUT.
-            Map<String, String> settings = client == ClientProgram.SARAMA ? Map.of("remote.ack.enable", "false") : Map.of();
+            // Sarama sends one record per request here, which cannot keep up with RECORD_INTERVAL if each waits for a
+            // PUT.
+            Map<String, String> settings =
+                    client == ClientProgram.SARAMA ? Map.of("remote.ack.enable", "false") : Map.of();
             cluster.getClients().createTopic(new NewTopic(topic, 1, (short) 3).configs(settings));
             producer = startProgram("produce", Map.of("topic", topic, "codec", "gzip", "failover", true));
             consumer = startProgram(

@@ -38,8 +38,7 @@ class ReaderClientsTest {
     private static final int RECORDS_PER_WRITE = 200;
 
     @RegisterExtension
-    final TestCluster cluster =
-            new TestCluster().setControllerCount(1).setReaderCount(2);
+    final TestCluster cluster = new TestCluster().setControllerCount(1).setReaderCount(2);
 
     @TempDir
     Path directory;

@@ -60,7 +60,10 @@ class SyncBeforeAcknowledgementTest {
     @Test
     void syncsOnEveryIsrMemberBeforeTheResponse() throws Exception {
         // A response that also waits for the bucket would hide a missing wait for a sync.
-        clients = cluster.useLocalAcknowledgements().setBrokerCount(BROKER_COUNT).setControllerCount(1).start();
+        clients = cluster.useLocalAcknowledgements()
+                .setBrokerCount(BROKER_COUNT)
+                .setControllerCount(1)
+                .start();
         // With a minimum of 3, no response is due to a smaller ISR, however much the tracer slows a broker.
         clients.createTopic(
                 new NewTopic(TOPIC, BROKER_COUNT, (short) BROKER_COUNT).configs(Map.of("min.insync.replicas", "3")));
