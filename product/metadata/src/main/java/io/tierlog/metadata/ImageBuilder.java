@@ -142,6 +142,8 @@ final class ImageBuilder {
             case MetadataRecord.SegmentsReplaced replaced ->
                 changeRemoteLog(
                         replaced.partitionId(), log -> log.replaceSegments(replaced.segment(), replaced.page()));
+            case MetadataRecord.CompactionAdvanced advanced ->
+                changeRemoteLog(advanced.partitionId(), log -> log.advanceCompaction(advanced.progress()));
             case MetadataRecord.CompactionCompleted completed ->
                 changeRemoteLog(completed.partitionId(), log -> log.completeCompaction(completed));
             case MetadataRecord.PageCommitted committed ->

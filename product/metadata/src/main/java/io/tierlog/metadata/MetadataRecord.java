@@ -133,6 +133,10 @@ public sealed interface MetadataRecord {
             RemoteSegment segment,
             @Nullable PageReference page) implements MetadataRecord {}
 
+    /** Sets {@link CompactionState#progress}. */
+    record CompactionAdvanced(PartitionId partitionId, CompactionState.PassProgress progress)
+            implements MetadataRecord {}
+
     /** Ends a compaction pass; see {@link CompactionState}. No tombstone remains below {@code expiredEndOffset}. */
     record CompactionCompleted(
             PartitionId partitionId, long cleanEndOffset, long expiredEndOffset, boolean hasNewTombstones, long timeMs)

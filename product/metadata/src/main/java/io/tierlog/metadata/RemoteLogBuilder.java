@@ -215,6 +215,11 @@ final class RemoteLogBuilder {
                 Objects.requireNonNullElse(compaction, CompactionState.NONE).withReplacement(segment);
     }
 
+    void advanceCompaction(CompactionState.PassProgress progress) {
+        compaction =
+                Objects.requireNonNullElse(compaction, CompactionState.NONE).withProgress(progress);
+    }
+
     void completeCompaction(MetadataRecord.CompactionCompleted pass) {
         compaction =
                 Objects.requireNonNullElse(compaction, CompactionState.NONE).withCompletedPass(pass);

@@ -32,6 +32,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -117,6 +118,43 @@ class CompactionTest {
         assertThat(fixture.leader.logs.getFirst().getStartOffset())
                 .isEqualTo(getState().compactedEndOffset());
         checkVerification();
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3, 4})
+    void keepsExactlyTheLatestRecordsWhilePassesAreResumed(long seed) {
+        fixture = new TieringFixture(
+                seed,
+                1,
+                "cleanup.policy=compact",
+                "min.cleanable.dirty.ratio=0",
+                "delete.retention.ms=5000",
+                "segment.bytes=65536");
+        fixture.store.setDownloadBytesPerSecond(80_000);
+        Map<String, String> expected = new HashMap<>();
+        int resumeCount = 0;
+        for (int step = 0; step < 300; step++) {
+            String key = "key-" + fixture.random.nextInt(60);
+            String value =
+                    fixture.random.nextInt(5) == 0 ? null : HexFormat.of().formatHex(createRandomBytes(7_500));
+            expected.compute(key, (_, _) -> value);
+            appendRecords(MemoryRecords.withRecords(Compression.NONE, createRecord(key, encodeText(value))));
+            closeSegment();
+            fixture.simulation.runFor(Duration.ofSeconds(1));
+            if (step % 7 == 0) {
+                resumeCount += getState().progress() == null ? 0 : 1;
+                fixture.changeEpoch(false);
+            }
+        }
+        fixture.waitUntilUploaded();
+        fixture.simulation.runUntil(
+                () -> getState().cleanEndOffset() == fixture.getRemoteLog(0).endOffset()
+                        && getState().tombstoneRanges().isEmpty(),
+                Duration.ofMinutes(10));
+
+        assertThat(resumeCount).isPositive();
+        assertThat(readEntries().stream().map(entry -> Map.entry(entry.key(), String.valueOf(entry.value()))))
+                .containsExactlyInAnyOrderElementsOf(expected.entrySet());
     }
 
     @ParameterizedTest

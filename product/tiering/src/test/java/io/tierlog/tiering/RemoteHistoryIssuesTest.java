@@ -32,7 +32,7 @@ import org.apache.kafka.common.utils.Utils;
 import org.assertj.core.groups.Tuple;
 import org.junit.jupiter.api.Test;
 
-/** Open bugs of the scrubber, compaction and cold reads. */
+/** Fixed and open bugs of the scrubber, compaction and cold reads. */
 class RemoteHistoryIssuesTest {
     @Test
     void reportsOrRepairsADamagedPage() {
@@ -56,17 +56,29 @@ class RemoteHistoryIssuesTest {
     }
 
     @Test
-    @ExpectedFailure("A compaction pass that outlasts every leader starts again with each one")
     void compactsALargePartitionBetweenFrequentLeaderChanges() {
-        TieringFixture fixture = new TieringFixture(1, 1, "cleanup.policy=compact", "min.cleanable.dirty.ratio=0");
+        assertThat(compactBetweenLeaderChanges(16_000, 80_000, 64 << 10)).isTrue();
+    }
+
+    @Test
+    @ExpectedFailure("The rewriting of one object starts again with each leader")
+    void compactsAnObjectWhoseReadOutlastsEveryLeader() {
+        boolean isCompacted = compactBetweenLeaderChanges(1_000, 5_000, 256 << 20);
+
+        assertPromise(() -> assertThat(isCompacted).isTrue());
+    }
+
+    /** Returns whether a pass completes in 10 minutes. One read of the partition takes about 20 s, and each leader lasts 10 s. */
+    private static boolean compactBetweenLeaderChanges(int valueBytes, int bytesPerSecond, int segmentBytes) {
+        TieringFixture fixture = new TieringFixture(
+                1, 1, "cleanup.policy=compact", "min.cleanable.dirty.ratio=0", "segment.bytes=" + segmentBytes);
         int keyCount = 100;
-        IntStream.range(0, keyCount).forEach(key -> writeKeyedSegment(fixture, key));
+        IntStream.range(0, keyCount).forEach(key -> writeKeyedSegment(fixture, key, valueBytes));
         fixture.simulation.runUntil(
                 () -> fixture.getRemoteLog(0).getCompaction().cleanEndOffset() == keyCount);
-        // One read of the partition takes about 20 s, and each leader lasts 10 s.
-        fixture.store.setDownloadBytesPerSecond(5_000);
+        fixture.store.setDownloadBytesPerSecond(bytesPerSecond);
 
-        writeKeyedSegment(fixture, 0);
+        writeKeyedSegment(fixture, 0, valueBytes);
         for (int change = 0; change < 60; change++) {
             fixture.simulation.runFor(Duration.ofSeconds(10));
             fixture.changeEpoch(false);
@@ -75,9 +87,7 @@ class RemoteHistoryIssuesTest {
 
         fixture.simulation.runUntil(
                 () -> fixture.getRemoteLog(0).getCompaction().cleanEndOffset() > keyCount);
-        assertPromise(() -> assertThat(cleanEndOffset)
-                .as("cleanEndOffset after 10 minutes of leader changes")
-                .isGreaterThan(keyCount));
+        return cleanEndOffset > keyCount;
     }
 
     @Test
@@ -121,8 +131,8 @@ class RemoteHistoryIssuesTest {
         assertThat(refusal).isNull();
     }
 
-    private static void writeKeyedSegment(TieringFixture fixture, int key) {
-        byte[] value = new byte[1_000];
+    private static void writeKeyedSegment(TieringFixture fixture, int key, int valueBytes) {
+        byte[] value = new byte[valueBytes];
         fixture.random.nextBytes(value);
         fixture.appendBatch(
                 0,

@@ -293,6 +293,7 @@ final class SnapshotPublisher {
                     MetadataRecord.SegmentCommitted _,
                     MetadataRecord.PageCommitted _,
                     MetadataRecord.SegmentsReplaced _,
+                    MetadataRecord.CompactionAdvanced _,
                     MetadataRecord.CompactionCompleted _,
                     MetadataRecord.GapPublished _,
                     MetadataRecord.AuditObjectWritten _,

@@ -63,6 +63,27 @@ final class CompactionDecisions {
         }
     }
 
+    void advanceCompaction(ControllerRequest.AdvanceCompaction request) {
+        PartitionId partitionId = request.partitionId();
+        RemoteLog log =
+                entry.requireLeaderEpoch(partitionId, request.leaderEpoch()).remoteLog();
+        UploadDecisions.requireReplacementCount(partitionId, log, request.replacementCount());
+        long cleanEndOffset = log.getCompaction().cleanEndOffset();
+        CompactionState.PassProgress progress = request.progress();
+        if (request.cleanEndOffset() != cleanEndOffset
+                || progress.comparedEndOffset() > cleanEndOffset
+                || progress.windowEndOffset() < cleanEndOffset
+                || progress.windowEndOffset() > log.endOffset()) {
+            throw new RequestException(
+                    Errors.INVALID_REQUEST,
+                    "%s does not fit cleanEndOffset=%d and endOffset=%d"
+                            .formatted(request, cleanEndOffset, log.endOffset()));
+        }
+        if (!progress.equals(log.getCompaction().progress())) {
+            entry.addRecord(new MetadataRecord.CompactionAdvanced(partitionId, progress));
+        }
+    }
+
     void completeCompaction(ControllerRequest.CompleteCompaction request) {
         PartitionId partitionId = request.partitionId();
         RemoteLog log =
@@ -78,6 +99,7 @@ final class CompactionDecisions {
         }
         boolean advances = cleanEndOffset > state.cleanEndOffset();
         if (advances
+                || state.progress() != null
                 || state.tombstoneRanges().stream()
                         .anyMatch(range -> range.endOffset() <= request.expiredEndOffset())) {
             entry.addRecord(new MetadataRecord.CompactionCompleted(

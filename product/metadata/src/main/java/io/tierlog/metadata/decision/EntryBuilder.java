@@ -289,6 +289,8 @@ public final class EntryBuilder {
             case ControllerRequest.BeginUpload begin ->
                 uploads.beginUpload(begin.partitionId(), begin.upload(), begin.replacementCount());
             case ControllerRequest.ReplaceSegments replace -> new CompactionDecisions(entry).replaceSegments(replace);
+            case ControllerRequest.AdvanceCompaction advance ->
+                new CompactionDecisions(entry).advanceCompaction(advance);
             case ControllerRequest.CompleteCompaction complete ->
                 new CompactionDecisions(entry).completeCompaction(complete);
             case ControllerRequest.ReportObjectCheck check -> uploads.recordObjectCheck(check);

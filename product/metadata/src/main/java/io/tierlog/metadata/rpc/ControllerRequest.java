@@ -4,6 +4,7 @@ import io.tierlog.common.LogPosition;
 import io.tierlog.common.OffsetRange;
 import io.tierlog.common.PartitionId;
 import io.tierlog.common.format.AddedField;
+import io.tierlog.metadata.CompactionState;
 import io.tierlog.metadata.Hold;
 import io.tierlog.metadata.MetadataRecord;
 import io.tierlog.metadata.OpenUpload;
@@ -163,6 +164,15 @@ public sealed interface ControllerRequest<R> {
             @Nullable UUID replacedPageId,
             long replacementCount,
             long expiredEndOffset)
+            implements ControllerRequest<Done> {}
+
+    /** Commits {@link MetadataRecord.CompactionAdvanced} for the pass that started at {@code cleanEndOffset}. Idempotent. */
+    record AdvanceCompaction(
+            PartitionId partitionId,
+            int leaderEpoch,
+            long replacementCount,
+            long cleanEndOffset,
+            CompactionState.PassProgress progress)
             implements ControllerRequest<Done> {}
 
     /** Commits {@link MetadataRecord.CompactionCompleted}. Idempotent; it removes no record. */

@@ -4,6 +4,7 @@ import io.tierlog.common.OffsetRange;
 import io.tierlog.common.RequestException;
 import io.tierlog.common.SortedLists;
 import io.tierlog.common.io.Futures;
+import io.tierlog.metadata.CompactionState;
 import io.tierlog.metadata.rpc.ControllerRequest;
 import io.tierlog.tiering.context.TieringInputs;
 import io.tierlog.tiering.upload.CompactedUploads;
@@ -23,6 +24,9 @@ final class CompactionPass {
     private static final Logger LOG = LoggerFactory.getLogger(CompactionPass.class);
     private static final int CONCURRENT_SCAN_COUNT = 4;
 
+    /** A shorter pass writes no progress to the metadata log. */
+    private static final long PROGRESS_INTERVAL_MS = 2_000;
+
     private final CompactionResources resources;
     private final CompactionResources.Lane lane;
     private final TieringInputs replica;
@@ -41,6 +45,8 @@ final class CompactionPass {
     /** In the current round, the segments that start below it have been compared with the window. */
     private long markedEndOffset;
 
+    private long reportedEndOffset;
+    private long reportTimeMs;
     private int roundCount;
     private boolean lastRound;
     private boolean hasNewTombstones;
@@ -62,6 +68,9 @@ final class CompactionPass {
         this.rewriter = new SegmentRewriter(resources, uploads, reader, replica, plan);
         this.salt = resources.random.nextLong();
         this.cleanEndOffset = plan.state().cleanEndOffset();
+        this.reportedEndOffset =
+                plan.entries().isEmpty() ? 0 : plan.entries().getFirst().startOffset();
+        this.reportTimeMs = replica.getImage().clusterTimeMs();
         plan.entries().forEach(entry -> sources.add(new SourceSegment(entry)));
     }
 
@@ -143,7 +152,27 @@ final class CompactionPass {
     private CompletableFuture<Void> rewriteSegmentsBelow(long offset) {
         return reader.repeatWhile(
                 () -> !sources.isEmpty() && sources.getFirst().entry.startOffset() < offset,
-                () -> rewriter.addSegment(sources.removeFirst()));
+                () -> rewriter.addSegment(sources.removeFirst()).thenCompose(_ -> reportProgress()));
+    }
+
+    /** Lets the next leader skip the clean entries that are finished. The window must end with an entry, so that it can be repeated. */
+    private CompletableFuture<?> reportProgress() {
+        long comparedEndOffset =
+                Math.min(rewriter.getFinishedEndOffset(), plan.state().cleanEndOffset());
+        long nowMs = replica.getImage().clusterTimeMs();
+        if (comparedEndOffset <= reportedEndOffset
+                || cleanEndOffset != plan.entries().getLast().endOffset()
+                || nowMs - reportTimeMs < PROGRESS_INTERVAL_MS) {
+            return CompletableFuture.allOf();
+        }
+        reportedEndOffset = comparedEndOffset;
+        reportTimeMs = nowMs;
+        return sendRequest(new ControllerRequest.AdvanceCompaction(
+                replica.getPartitionId(),
+                leaderEpoch,
+                rewriter.getReplacementCount(),
+                plan.state().cleanEndOffset(),
+                new CompactionState.PassProgress(comparedEndOffset, cleanEndOffset, plan.expiredEndOffset())));
     }
 
     private int findSourceIndex(long offset) {
@@ -160,13 +189,16 @@ final class CompactionPass {
     }
 
     private CompletableFuture<ControllerRequest.Done> reportCompletion() {
-        ControllerRequest.CompleteCompaction request = new ControllerRequest.CompleteCompaction(
+        return sendRequest(new ControllerRequest.CompleteCompaction(
                 replica.getPartitionId(),
                 leaderEpoch,
                 rewriter.getReplacementCount(),
                 cleanEndOffset,
                 plan.expiredEndOffset(),
-                hasNewTombstones);
+                hasNewTombstones));
+    }
+
+    private CompletableFuture<ControllerRequest.Done> sendRequest(ControllerRequest<ControllerRequest.Done> request) {
         return Futures.retryOperation(
                 replica.getEventLoop(),
                 resources.retryPolicy.createBackoff(),

@@ -11,7 +11,7 @@ import java.util.Objects;
 /**
  * What the next pass of a partition covers, and when it is due.
  *
- * @param entries the first entries of the chain, which may be rewritten now
+ * @param entries the first entries of the chain, which may be rewritten now, without those that an interrupted pass has finished
  * @param expiredEndOffset tombstones below it are removed
  * @param dueTimeMs the cluster time from which a pass is, or may be, due; {@link Long#MAX_VALUE} if that needs a change
  * @param leavesBacklog whether further dirty entries may be rewritten now
@@ -47,6 +47,17 @@ record CompactionPlan(
             // A tombstone is clean only after a pass over all records before it.
             return new CompactionPlan(state, List.of(), 0, dueTimeMs, false);
         }
+        long expiredEndOffset = state.findExpiredEndOffset(nowMs, config.deleteRetentionMs());
+        CompactionState.PassProgress progress = state.progress();
+        if (progress != null) {
+            // The compared entries are not read again, so the pass may not cover more than the interrupted one.
+            List<RemoteSegment> remaining = entries.stream()
+                    .filter(entry -> entry.endOffset() > progress.comparedEndOffset()
+                            && entry.endOffset() <= progress.windowEndOffset())
+                    .toList();
+            return new CompactionPlan(
+                    state, remaining, Math.min(expiredEndOffset, progress.expiredEndOffset()), nowMs, true);
+        }
         if (!state.tombstoneRanges().isEmpty()) {
             dueTimeMs = Math.min(
                     dueTimeMs,
@@ -69,12 +80,7 @@ record CompactionPlan(
             }
         }
         List<RemoteSegment> passEntries = limitSmallEntries(entries, Math.max(0, dirty.size() - maxDirtyCount));
-        return new CompactionPlan(
-                state,
-                passEntries,
-                state.findExpiredEndOffset(nowMs, config.deleteRetentionMs()),
-                dueTimeMs,
-                passEntries.size() < entries.size());
+        return new CompactionPlan(state, passEntries, expiredEndOffset, dueTimeMs, passEntries.size() < entries.size());
     }
 
     /**

@@ -30,6 +30,7 @@ final class SegmentRewriter {
     private final List<SourceSegment> group = new ArrayList<>();
     private long groupBytes;
     private long replacementCount;
+    private long finishedEndOffset;
 
     /** The first entry of the group that keeps a record. */
     private @Nullable RemoteSegment oldestSurvivor;
@@ -52,12 +53,20 @@ final class SegmentRewriter {
         return replacementCount;
     }
 
+    /** Returns the offset below which no added segment has a marked record any more. */
+    long getFinishedEndOffset() {
+        return finishedEndOffset;
+    }
+
     /** Adds the next segment, whose marks are final. It rewrites the preceding ones if it cannot join them. */
     CompletableFuture<?> addSegment(SourceSegment source) {
         long sizeBytes = source.estimateRemainingBytes();
         CompletableFuture<?> rewrite =
                 group.isEmpty() || canJoinGroup(source.entry, sizeBytes) ? CompletableFuture.allOf() : rewriteGroup();
         return rewrite.thenRun(() -> {
+            if (group.isEmpty()) {
+                finishedEndOffset = source.entry.startOffset();
+            }
             group.add(source);
             groupBytes += sizeBytes;
             if (oldestSurvivor == null && !source.isWhollyRemoved()) {
