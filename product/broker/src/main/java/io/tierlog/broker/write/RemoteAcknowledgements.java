@@ -1,5 +1,6 @@
 package io.tierlog.broker.write;
 
+import java.time.Duration;
 import io.tierlog.broker.partition.ServedPartition;
 import io.tierlog.common.RequestException;
 import io.tierlog.replication.protocol.TickQueue;
@@ -14,8 +15,11 @@ import org.apache.kafka.common.protocol.Errors;
 
 /** The answers of one partition's leader that wait until records are in the bucket. Owned by the shard's event loop. */
 final class RemoteAcknowledgements {
-    /** The share of a shard's request memory that these answers may hold, so that a slow store delays no other topic. */
+    /** The share of a shard's request memory that these answers may hold during a slow upload, so that it delays no other topic. */
     private static final long MAX_SHARD_BYTES = 32 << 20;
+
+    /** With faster uploads, the listener's memory limits a burst. A refusal would reorder the records of producers that are not idempotent. */
+    private static final long SLOW_UPLOAD_NANOS = Duration.ofSeconds(2).toNanos();
 
     /** The estimated memory of a waiting request besides its batch. */
     private static final int REQUEST_OVERHEAD_BYTES = 512;
@@ -48,7 +52,7 @@ final class RemoteAcknowledgements {
     /** Throws a retriable refusal if a new batch could not be acknowledged soon. */
     void requireCapacity() {
         String stallReason = cursor.findStallReason();
-        if (stallReason != null || cursor.changeWaitingBytes(0) >= MAX_SHARD_BYTES) {
+        if (stallReason != null || (cursor.changeWaitingBytes(0) >= MAX_SHARD_BYTES && cursor.isUploadBlockedFor(SLOW_UPLOAD_NANOS))) {
             throw new RequestException(
                     Errors.KAFKA_STORAGE_ERROR,
                     "%s has remote.ack.enable=true and accepts no writes, because %s"

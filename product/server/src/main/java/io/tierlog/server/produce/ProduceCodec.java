@@ -177,7 +177,11 @@ final class ProduceCodec {
         if (error == Errors.UNKNOWN_TOPIC_ID && version < FIRST_TOPIC_ID_VERSION) {
             return Errors.UNKNOWN_TOPIC_OR_PARTITION;
         }
-        return error == Errors.KAFKA_STORAGE_ERROR && version < 4 ? Errors.NOT_LEADER_OR_FOLLOWER : error;
+        if (error != Errors.KAFKA_STORAGE_ERROR || version >= 8) {
+            return error;
+        }
+        // Version 4 defines the error, but kafka-python 2.0, which sends version 7, drops the batch on it.
+        return version < 4 ? Errors.NOT_LEADER_OR_FOLLOWER : Errors.NOT_ENOUGH_REPLICAS;
     }
 
     private static void writeEndpoints(

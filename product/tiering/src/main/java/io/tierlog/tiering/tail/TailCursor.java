@@ -124,6 +124,11 @@ public final class TailCursor {
         return shard.getUploader().isStalled() ? "its leader cannot write to the object store" : null;
     }
 
+    /** Returns whether the broker's next tail object has not been stored within {@code durationNanos}. */
+    public boolean isUploadBlockedFor(long durationNanos) {
+        return shard.getUploader().isBlockedFor(durationNanos);
+    }
+
     /** Ends the uploads, at the end of the leadership. */
     public void closeCursor() {
         closed = true;

@@ -175,8 +175,13 @@ public final class TailUploader {
     }
 
     boolean isStalled() {
+        return isBlockedFor(STALL_NANOS);
+    }
+
+    /** Returns whether the next object has not been stored within {@code durationNanos}. */
+    boolean isBlockedFor(long durationNanos) {
         OptionalLong sinceNanos = blockedSinceNanos;
-        return sinceNanos.isPresent() && clock.getMonotonicNanos() - sinceNanos.getAsLong() > STALL_NANOS;
+        return sinceNanos.isPresent() && clock.getMonotonicNanos() - sinceNanos.getAsLong() > durationNanos;
     }
 
     /** Reports that a shard has new records; {@code isUrgent} if an acknowledgement waits for them. */
