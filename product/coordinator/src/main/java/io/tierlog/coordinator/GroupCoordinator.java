@@ -137,10 +137,19 @@ public final class GroupCoordinator {
 
     public CompletableFuture<ConsumerGroupHeartbeatResponseData> handleConsumerHeartbeat(
             RequestOrigin origin, ConsumerGroupHeartbeatRequestData request) {
-        return submitRequest(
-                request.groupId(),
-                GroupOperation.createWrite(
-                        groups -> MembershipRequests.handleConsumerHeartbeat(groups.table(), origin, request)));
+        return handleConsumerHeartbeat(origin, request, false);
+    }
+
+    /** {@code intervalIsTimeout} tells whether the client may use the heartbeat interval as the timeout of a heartbeat. */
+    public CompletableFuture<ConsumerGroupHeartbeatResponseData> handleConsumerHeartbeat(
+            RequestOrigin origin, ConsumerGroupHeartbeatRequestData request, boolean intervalIsTimeout) {
+        return submitRequest(request.groupId(), GroupOperation.createWrite(groups -> {
+            var response = MembershipRequests.handleConsumerHeartbeat(groups.table(), origin, request);
+            return intervalIsTimeout
+                    ? response.setHeartbeatIntervalMs(
+                            groups.offsets().selectHeartbeatIntervalMs(response.heartbeatIntervalMs()))
+                    : response;
+        }));
     }
 
     /** After NETWORK_EXCEPTION, the caller must close the connection of {@code sender}. */

@@ -22,6 +22,7 @@ import io.tierlog.coordinator.membership.MemberIds;
 import io.tierlog.coordinator.membership.StateBudget;
 import io.tierlog.coordinator.participant.TransactionParticipant;
 import io.tierlog.coordinator.state.CommitConnections;
+import io.tierlog.coordinator.state.CommitUploads;
 import io.tierlog.coordinator.state.GroupTable;
 import io.tierlog.coordinator.state.OffsetRequests;
 import io.tierlog.coordinator.state.StagedOffsets;
@@ -65,6 +66,7 @@ final class LoadedPartition {
     private final GroupTable table;
     private final StagedOffsets stagedOffsets;
     private final CommitConnections commitConnections;
+    private final CommitUploads commitUploads;
     private final Deadline maintenance;
     private final Map<Long, CompletableFuture<?>> pendingResponses = new LinkedHashMap<>();
     private long nextRequestId;
@@ -123,12 +125,14 @@ final class LoadedPartition {
                 new StagedOffsets(table, log, budget, imageSupplier, timeSupplier, this::getTransactionNumber);
         this.commitConnections =
                 new CommitConnections(clock, budget, config.maxBrokerStateBytes() / COMMIT_CONNECTIONS_BUDGET_DIVISOR);
+        this.commitUploads = new CommitUploads(clock, budget);
         this.groups = new LoadedGroups(
                 table,
                 new OffsetRequests(
                         table,
                         stagedOffsets,
                         commitConnections,
+                        commitUploads,
                         groupConfig,
                         budget,
                         imageSupplier,
@@ -262,6 +266,7 @@ final class LoadedPartition {
         table.removeOffsetsOfDeletedTopics();
         table.deleteExpiredGroups();
         commitConnections.removeExpiredEntries();
+        commitUploads.removeExpiredFailures();
         groups.transactions().expireIds();
         onImageChanged();
     }

@@ -1,11 +1,11 @@
 package io.tierlog.broker.write;
 
-import java.time.Duration;
 import io.tierlog.broker.partition.ServedPartition;
 import io.tierlog.common.RequestException;
 import io.tierlog.replication.protocol.TickQueue;
 import io.tierlog.storage.LocalLog;
 import io.tierlog.tiering.tail.TailCursor;
+import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
@@ -52,7 +52,8 @@ final class RemoteAcknowledgements {
     /** Throws a retriable refusal if a new batch could not be acknowledged soon. */
     void requireCapacity() {
         String stallReason = cursor.findStallReason();
-        if (stallReason != null || (cursor.changeWaitingBytes(0) >= MAX_SHARD_BYTES && cursor.isUploadBlockedFor(SLOW_UPLOAD_NANOS))) {
+        if (stallReason != null
+                || (cursor.changeWaitingBytes(0) >= MAX_SHARD_BYTES && cursor.isUploadBlockedFor(SLOW_UPLOAD_NANOS))) {
             throw new RequestException(
                     Errors.KAFKA_STORAGE_ERROR,
                     "%s has remote.ack.enable=true and accepts no writes, because %s"

@@ -46,6 +46,7 @@ public final class OffsetRequests {
     private final GroupTable table;
     private final StagedOffsets stagedOffsets;
     private final CommitConnections connections;
+    private final CommitUploads uploads;
     private final GroupConfig config;
     private final StateBudget budget;
     private final Supplier<MetadataImage> imageSupplier;
@@ -56,6 +57,7 @@ public final class OffsetRequests {
             GroupTable table,
             StagedOffsets stagedOffsets,
             CommitConnections connections,
+            CommitUploads uploads,
             GroupConfig config,
             StateBudget budget,
             Supplier<MetadataImage> imageSupplier,
@@ -64,6 +66,7 @@ public final class OffsetRequests {
         this.table = table;
         this.stagedOffsets = stagedOffsets;
         this.connections = connections;
+        this.uploads = uploads;
         this.config = config;
         this.budget = budget;
         this.imageSupplier = imageSupplier;
@@ -74,6 +77,14 @@ public final class OffsetRequests {
     /** Like {@link #commitOffsets} without a producer, and waits for the bucket if one of the topics has {@code remote.ack.enable}. */
     public CompletableFuture<OffsetCommitResponseData> commitDurably(
             OffsetCommitRequestData request, CommitSender sender, StateLog log, Runnable uploadListener) {
+        if (uploads.mayBeRetry(request, sender) && changesCommittedOffset(request)) {
+            // librdkafka repeats a commit behind later ones. An intended rewind succeeds when a retry is no longer
+            // possible.
+            throw new RequestException(
+                    Errors.COORDINATOR_LOAD_IN_PROGRESS,
+                    "The commit for groupId=%s may be the retry of one that a later commit has replaced"
+                            .formatted(request.groupId()));
+        }
         OffsetCommitResponseData response = commitOffsets(request, sender);
         if (request.topics().stream()
                 .map(topic -> findTopic(imageSupplier.get(), topic.topicId(), topic.name()))
@@ -81,8 +92,34 @@ public final class OffsetRequests {
             return CompletableFuture.completedFuture(response);
         }
         uploadListener.run();
+        Runnable endWait = uploads.startWait();
         return awaitUpload(request.groupId(), log, () -> selectUploadError(request))
+                .whenComplete((_, failure) -> {
+                    endWait.run();
+                    if (failure != null) {
+                        uploads.recordFailure(request, sender);
+                    }
+                })
                 .thenApply(_ -> response);
+    }
+
+    private boolean changesCommittedOffset(OffsetCommitRequestData request) {
+        Group group = table.findGroup(request.groupId());
+        return group != null
+                && request.topics().stream().anyMatch(requestTopic -> {
+                    Topic topic = findTopic(imageSupplier.get(), requestTopic.topicId(), requestTopic.name());
+                    return topic != null
+                            && requestTopic.partitions().stream().anyMatch(partition -> {
+                                CommittedOffset current = group.getOffsets()
+                                        .findOffset(new PartitionId(topic.topicId(), partition.partitionIndex()));
+                                return current != null && current.offset() != partition.committedOffset();
+                            });
+                });
+    }
+
+    /** See {@link CommitUploads#selectHeartbeatIntervalMs}. */
+    public int selectHeartbeatIntervalMs(int intervalMs) {
+        return uploads.selectHeartbeatIntervalMs(intervalMs);
     }
 
     /**

@@ -48,6 +48,9 @@ public final class MembershipHandlers {
 
     public CompletableFuture<ConsumerGroupHeartbeatResponseData> handleConsumerHeartbeat(
             RequestContext context, ConsumerGroupHeartbeatRequest request) {
+        // A reader does not forward the name of the client's software.
+        boolean mayBeLibrdkafka = context.clientConnection() == null
+                || context.connection().getSession().isLibrdkafka();
         // The request's own error response omits the message, which the consumer shows to its user.
         CompletableFuture<ConsumerGroupHeartbeatResponseData> outcome = GroupRequests.runForEach(
                         context,
@@ -59,7 +62,7 @@ public final class MembershipHandlers {
                                         .forEach(name ->
                                                 context.getPermissions().requireTopic(name, AclOperation.DESCRIBE));
                             }
-                            return coordinator.handleConsumerHeartbeat(describeOrigin(context), data);
+                            return coordinator.handleConsumerHeartbeat(describeOrigin(context), data, mayBeLibrdkafka);
                         },
                         (_, code, message) -> new ConsumerGroupHeartbeatResponseData()
                                 .setErrorCode(code)

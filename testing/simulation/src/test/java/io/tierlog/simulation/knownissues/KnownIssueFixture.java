@@ -245,6 +245,11 @@ abstract class KnownIssueFixture {
 
     /** Commits an offset of the topic {@code orders}, and returns whether the commit is acknowledged. */
     boolean commitOffset(String groupId, long offset) {
+        return callCoordinator(coordinator -> sendCommit(coordinator, groupId, offset))
+                .isPresent();
+    }
+
+    CompletableFuture<?> sendCommit(GroupCoordinator coordinator, String groupId, long offset) {
         OffsetCommitRequestData request = new OffsetCommitRequestData()
                 .setGroupId(groupId)
                 .setGenerationIdOrMemberEpoch(-1)
@@ -252,26 +257,25 @@ abstract class KnownIssueFixture {
                         .setName("orders")
                         .setPartitions(List.of(new OffsetCommitRequestData.OffsetCommitRequestPartition()
                                 .setCommittedOffset(offset)))));
-        return callCoordinator(coordinator -> coordinator
-                        .commitOffsets(
-                                request,
-                                new CommitSender(
-                                        "consumer",
-                                        null,
-                                        getNode(getState(getOffsetsPartition()).leaderId())
-                                                .getEnvironment()
-                                                .clock()
-                                                .getMonotonicNanos()))
-                        .thenApply(response -> {
-                            Errors.forCode(response.topics()
-                                            .getFirst()
-                                            .partitions()
-                                            .getFirst()
-                                            .errorCode())
-                                    .maybeThrow();
-                            return response;
-                        }))
-                .isPresent();
+        return coordinator
+                .commitOffsets(
+                        request,
+                        new CommitSender(
+                                "consumer",
+                                null,
+                                getNode(getState(getOffsetsPartition()).leaderId())
+                                        .getEnvironment()
+                                        .clock()
+                                        .getMonotonicNanos()))
+                .thenApply(response -> {
+                    Errors.forCode(response.topics()
+                                    .getFirst()
+                                    .partitions()
+                                    .getFirst()
+                                    .errorCode())
+                            .maybeThrow();
+                    return response;
+                });
     }
 
     long fetchCommittedOffset(String groupId) {
@@ -298,7 +302,7 @@ abstract class KnownIssueFixture {
         }
     }
 
-    private PartitionId getOffsetsPartition() {
+    PartitionId getOffsetsPartition() {
         return new PartitionId(
                 cluster.getImage().getTopic(Topic.OFFSETS_TOPIC_NAME).topicId(), 0);
     }

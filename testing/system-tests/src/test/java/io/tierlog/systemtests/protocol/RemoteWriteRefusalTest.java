@@ -1,25 +1,26 @@
 package io.tierlog.systemtests.protocol;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tierlog.cli.cluster.NodeName;
 import io.tierlog.localstore.proxy.Fault;
 import io.tierlog.localstore.proxy.FaultRule;
-import io.tierlog.systemtests.harness.TestCluster;
-import io.tierlog.systemtests.harness.TestClients;
 import io.tierlog.systemtests.harness.Conditions;
-import org.apache.kafka.common.Uuid;
+import io.tierlog.systemtests.harness.TestClients;
+import io.tierlog.systemtests.harness.TestCluster;
 import java.io.IOException;
-import io.tierlog.cli.cluster.NodeName;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Future;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
-import org.apache.kafka.clients.admin.NewTopic;
-import org.apache.kafka.clients.producer.ProducerRecord;
-import org.apache.kafka.clients.producer.KafkaProducer;
-import org.apache.kafka.common.protocol.Errors;
 
 /** When writes with {@code remote.ack.enable} are refused, and with which error. */
 class RemoteWriteRefusalTest {
@@ -34,7 +35,8 @@ class RemoteWriteRefusalTest {
         clients.createTopic(new NewTopic("events", 1, (short) 1).configs(SETTINGS));
         List<KafkaProducer<String, String>> producers = new ArrayList<>();
         for (int index = 0; index < 6; index++) {
-            var producer = clients.createProducer(Map.of("enable.idempotence", false, "retries", 0, "max.in.flight.requests.per.connection", 16));
+            var producer = clients.createProducer(
+                    Map.of("enable.idempotence", false, "retries", 0, "max.in.flight.requests.per.connection", 16));
             producers.add(cluster.addResource(producer));
             producer.send(new ProducerRecord<>("events", "first")).get();
         }
@@ -57,13 +59,16 @@ class RemoteWriteRefusalTest {
         cluster.getStoreFaults().setRules(FaultRule.injectFault(Fault.RESET));
 
         try (RawConnection connection = new RawConnection(cluster.getLayout().getAddress(NodeName.nameBroker(1)))) {
-            Conditions.waitUntil("writes are refused", () -> sendRecord(connection, topic, 8) == Errors.KAFKA_STORAGE_ERROR);
+            Conditions.waitUntil(
+                    "writes are refused", () -> sendRecord(connection, topic, 8) == Errors.KAFKA_STORAGE_ERROR);
 
             assertThat(sendRecord(connection, topic, 7)).isEqualTo(Errors.NOT_ENOUGH_REPLICAS);
         }
     }
 
     private static Errors sendRecord(RawConnection connection, RawTopic topic, int version) throws IOException {
-        return Errors.forCode(RawTopic.getResult(connection.call(topic.createProduce(0, RawTopic.createBatch("value")), version)).errorCode());
+        return Errors.forCode(
+                RawTopic.getResult(connection.call(topic.createProduce(0, RawTopic.createBatch("value")), version))
+                        .errorCode());
     }
 }
