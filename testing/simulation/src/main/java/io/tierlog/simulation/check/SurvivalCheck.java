@@ -3,7 +3,6 @@ package io.tierlog.simulation.check;
 import io.tierlog.common.OffsetRange;
 import io.tierlog.common.PartitionId;
 import io.tierlog.metadata.Partition;
-import io.tierlog.metadata.RestoreState;
 import io.tierlog.simulatedio.SimulatedDisk;
 import io.tierlog.simulation.check.StoredRecords.StoredRecord;
 import io.tierlog.simulation.cluster.SimulatedBroker;
@@ -46,6 +45,8 @@ public final class SurvivalCheck {
     private final Map<Integer, SimulatedDisk.Snapshot> detachedDisks = new LinkedHashMap<>();
     /** The partitions whose recovery the operator has confirmed without some replicas. */
     private final Set<PartitionId> confirmedPartitions = new HashSet<>();
+    /** The partitions that the operator has recovered without {@code --keep-unproven}. */
+    private final Set<PartitionId> provenOnlyPartitions = new HashSet<>();
 
     /** The offsets inside gaps whose records had a copy when the gap was recorded, unless an incident has destroyed it. */
     private final Map<PartitionId, SortedSet<Long>> skippedCopies = new LinkedHashMap<>();
@@ -97,6 +98,26 @@ public final class SurvivalCheck {
         confirmedPartitions.add(partitionId);
     }
 
+    /**
+     * Returns whether the operator must omit {@code --keep-unproven}: after a restore, a disk has a record that a later leader
+     * has replaced. Only then may the next gap skip unproven records.
+     */
+    public boolean requireProvenRecovery(PartitionId partitionId) {
+        CommitHistory commits = getCommits(partitionId);
+        boolean isRequired = cluster.getImage().restoreState() != null
+                && cluster.getBrokers().stream()
+                        .flatMap(broker -> StoredRecords.readLogs(
+                                broker.getNode().getDisk().takeSnapshot())
+                                .stream())
+                        .anyMatch(stored -> stored.partitionId().equals(partitionId)
+                                && stored.offset() < commits.getEndOffset()
+                                && !commits.isCommitted(stored.offset(), stored.epoch()));
+        if (isRequired) {
+            provenOnlyPartitions.add(partitionId);
+        }
+        return isRequired;
+    }
+
     /** Returns a number that increases whenever committed records of the partition may have become unreadable. */
     public int getLossCount(PartitionId partitionId) {
         return lossCounts.getOrDefault(partitionId, 0);
@@ -106,12 +127,12 @@ public final class SurvivalCheck {
      * Checks the gaps that one recovery has just recorded, in offset order; it keeps the objects between them.
      *
      * @param unprovenOffset from where on the metadata cannot show whether a later epoch has replaced a surviving log's
-     *     records. If a restore lacks the disks of a whole minimum ISR, those that their copy does not prove are kept like the records of an unreachable replica
+     *     records. Without {@code --keep-unproven}, those that their copy does not prove are kept like the records of an unreachable replica
      */
     public void checkGaps(PartitionId partitionId, List<OffsetRange> gaps, long unprovenOffset) {
         CommitHistory commits = getCommits(partitionId);
         long survivingEndOffset = getSurvivingEndOffset(partitionId);
-        long provenEndOffset = lacksMinimumIsrSinceRestore(partitionId)
+        long provenEndOffset = provenOnlyPartitions.remove(partitionId)
                 ? Math.max(unprovenOffset, provenEndOffsets.getOrDefault(partitionId, 0L))
                 : Long.MAX_VALUE;
         long requiredEndOffset =
@@ -129,13 +150,6 @@ public final class SurvivalCheck {
         }
         firstLostOffsets.remove(partitionId);
         lossCounts.merge(partitionId, 1, Integer::sum);
-    }
-
-    private boolean lacksMinimumIsrSinceRestore(PartitionId partitionId) {
-        RestoreState restore = cluster.getImage().restoreState();
-        return restore != null
-                && restore.listMissingDirectories().size()
-                        >= cluster.getPartition(partitionId).state().minIsrSize();
     }
 
     /** Records offsets inside a gap whose records must stay on a disk. */

@@ -45,7 +45,9 @@ public final class Operator {
                         withoutUnreachableReplicas
                                 ? List.copyOf(cluster.getImage().brokers().keySet())
                                 : List.of(),
-                        /* provenOnly= */ false))
+                        /* provenOnly= */ false,
+                        /* keepUnproven= */ !checker.getSurvivalCheck().requireProvenRecovery(partitionId),
+                        /* skipUnreadable= */ false))
                 .whenComplete((result, failure) ->
                         LOG.info("The recovery gave {}", failure == null ? result : failure.toString()));
     }
