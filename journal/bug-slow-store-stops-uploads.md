@@ -15,10 +15,11 @@ timeout. A faster upload lowers it again. The HTTP client's socket timeout would
 The first version probed with HEAD. An independent tester (a model) let only PUTs hang for 70 s, and the next upload came 126 s after the stall.
 The second waited only 3 s for the UploadPart, which queues behind the other uploads, and so wasted a second timeout.
 
-**Tests.** `SlowStoreTest`, which waits for four transfer times, and `S3ObjectStoreFaultTest.keepsTheTimeoutWhileOnlyWritesHang`.
+**Tests.** `SlowStoreTest`, `UploadTest.repeatsTimedOutUploadsWithinASecond` and `S3ObjectStoreFaultTest.keepsTheTimeoutWhileOnlyWritesHang`.
 
-As an expected failure, `SlowStoreTest` had a guessed limit of two transfer times. The fix needed nearly all of that, since the first attempt and its buffered bytes use up one, so the limit is now four.
-That is weaker; without the fix it fails at four too.
+As an expected failure, `SlowStoreTest` had a guessed limit of two transfer times. The fix needed nearly all of that, since the first attempt and its buffered bytes use up one, so the limit became four.
+That was too weak: with the growth of the timeouts disabled, one run finished in that time. The test now allows the bytes of two transfers, 9.0 MB, whatever the machine's load.
+The fix sent 8.5 MB, and that run 14.0 MB. The simulated test bounds the idle time between the attempts.
 
 **Cost.** The first timeout's bytes are sent twice. In an outage that drops packets, a failed PUT is reported up to 3 s later, and 15 s later if only writes hang. A stall that begins while the timeouts are extended ends only with those.
 

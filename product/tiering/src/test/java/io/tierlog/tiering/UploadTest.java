@@ -44,6 +44,28 @@ class UploadTest {
         }
     }
 
+    /** With the bound on the transferred bytes in {@code SlowStoreTest}, this bounds the time for a backlog on a slow store. */
+    @Test
+    void repeatsTimedOutUploadsWithinASecond() {
+        int partitionCount = 3;
+        Duration callTimeout = Duration.ofSeconds(17);
+        TieringFixture fixture = new TieringFixture(1, partitionCount);
+        AtomicInteger putCount = new AtomicInteger();
+        fixture.store.setCallTimeout(callTimeout);
+        fixture.store.setFaultInjector(call -> call.operation() == Operation.PUT && putCount.incrementAndGet() <= partitionCount ? StoreFault.HANG : StoreFault.NONE);
+        for (int partition = 0; partition < partitionCount; partition++) {
+            fixture.writeSegments(partition, 1, 1, 100);
+        }
+        fixture.simulation.runUntil(() -> putCount.get() == partitionCount);
+
+        fixture.simulation.runFor(callTimeout.plusSeconds(1));
+
+        assertThat(putCount).hasValue(2 * partitionCount);
+        for (int partition = 0; partition < partitionCount; partition++) {
+            assertThat(fixture.getRemoteLog(partition).endOffset()).isEqualTo(1);
+        }
+    }
+
     @Test
     void usesOnePutForSmallSegmentsAndPartsForLargeOnes() {
         fixture.writeSegments(0, 1, 2, 100);

@@ -1,7 +1,10 @@
 package io.tierlog.systemtests.scenarios;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.tierlog.localstore.proxy.Fault;
 import io.tierlog.localstore.proxy.FaultRule;
+import io.tierlog.objectstore.ObjectStore.ObjectSummary;
 import io.tierlog.systemtests.harness.Conditions;
 import java.time.Duration;
 import java.util.Base64;
@@ -17,8 +20,11 @@ class SlowStoreTest extends ScenarioFixture {
     private static final int RANDOM_BYTES_PER_PARTITION = 500_000;
     private static final Duration TRANSFER_DURATION = Duration.ofSeconds(30);
 
+    /** The chunk headers and the checksum trailer of a PUT body. */
+    private static final int MAX_ENCODING_BYTES = 1024;
+
     @Test
-    void uploadsTheBacklogAlthoughEachUploadExceedsItsFirstTimeout() throws Exception {
+    void uploadsTheBacklogWithAtMostTwoTransfersOfEachSegment() throws Exception {
         Random random = new Random(1);
         List<TopicPartition> partitions = startWithTopic(PARTITION_COUNT, Map.of("segment.bytes", "8388608"));
         for (TopicPartition partition : partitions) {
@@ -36,5 +42,15 @@ class SlowStoreTest extends ScenarioFixture {
                 TRANSFER_DURATION.multipliedBy(4),
                 () -> view.describeTopic(TOPIC).partitions().stream()
                         .allMatch(partition -> partition.remoteEndOffset() == 1));
+
+        // The link needs TRANSFER_DURATION for one transfer of every segment, so this bounds the time that it is busy.
+        long objectBytes = cluster.listObjects("data/").stream().mapToLong(ObjectSummary::sizeBytes).max().orElseThrow();
+        long uploadedBytes = cluster.getStoreFaults().getStatistics().trafficByPath().entrySet().stream()
+                .filter(entry -> entry.getKey().endsWith(".segment"))
+                .mapToLong(entry -> entry.getValue().uploadedBytes())
+                .sum();
+        assertThat(uploadedBytes)
+                .isGreaterThan(PARTITION_COUNT * (objectBytes + MAX_ENCODING_BYTES))
+                .isLessThanOrEqualTo(2 * PARTITION_COUNT * (objectBytes + MAX_ENCODING_BYTES));
     }
 }
