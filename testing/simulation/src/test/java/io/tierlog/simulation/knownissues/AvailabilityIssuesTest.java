@@ -10,6 +10,9 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import io.tierlog.metadata.rpc.ControllerRequest;
+import java.util.Collections;
+import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 
 /** Open bugs that stop writes although healthy nodes could serve them. */
@@ -68,6 +71,22 @@ class AvailabilityIssuesTest extends KnownIssueFixture {
         List.of(1, 4, 5, 6).forEach(brokerId -> getNode(brokerId).setBlockedLoops(name -> name.startsWith("shard-")));
         runForSeconds(3);
 
+        assertPromise(() -> assertThat(getState(orders).leaderId()).isIn(2, 3));
+    }
+
+    @Test
+    @ExpectedFailure("A large metadata change delays the fencing of a broker with a blocked shard")
+    void replacesABlockedLeaderWithinTwoSecondsDuringALargeMetadataChange() {
+        PartitionId orders = createTopic("orders", FIRST_BROKERS, LOCAL_ACK);
+        produceValue(orders, "first");
+        assertThat(getState(orders).leaderId()).isOne();
+
+        getNode(1).setBlockedLoops(name -> name.startsWith("shard-"));
+        cluster.sendToController(new ControllerRequest.CreateTopic(
+                "large", -1, -1, Collections.nCopies(6_000, List.of(6)), new TreeMap<>(LOCAL_ACK), false));
+        runForSeconds(2);
+
+        assertThat(cluster.getImage().getTopic("large")).isNotNull();
         assertPromise(() -> assertThat(getState(orders).leaderId()).isIn(2, 3));
     }
 }
