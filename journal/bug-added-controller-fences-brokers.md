@@ -15,7 +15,7 @@ in two consecutive samples, normally before it fences anybody. Later it does so 
 happens. A copy that continues once the member has been active holds: it handed over after 0.4 s, and every partition accepted writes at the end.
 
 **A hanging predecessor.** A tester of this fix (a model) paused the former leader. The new one waited 1 s for it in each sample, and fenced the brokers
-before it handed over. It now asks all voters at once, and takes the first higher count. Only the tester's script checks that timing.
+before it handed over. It now asks all voters at once, and takes the first higher count. `LeaderPlacementTest.hangingVoterDoesNotDelayTheTransfer` fails with that change reverted.
 
 **Cost.** Such a failover takes about a second longer. A leader without clients asks its followers three times a second.
 

@@ -8,6 +8,6 @@
 
 **Fix.** `RetainedBatches` searches for the next batch with a valid checksum, the segment's epoch and a later offset. The last two conditions exclude a batch that is the value of a record.
 
-**Test.** `RetainedBatchesTest`. It tests the new class, so it was not run without the fix; the tester's script failed before it.
+**Test.** `IncompleteRecoveryTest.exportsTheRecordsAfterADamagedBlock` fails with the fix reverted. `RetainedBatchesTest` covers a batch inside a value.
 
 **Cost.** None.

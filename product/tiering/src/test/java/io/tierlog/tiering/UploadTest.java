@@ -52,7 +52,10 @@ class UploadTest {
         TieringFixture fixture = new TieringFixture(1, partitionCount);
         AtomicInteger putCount = new AtomicInteger();
         fixture.store.setCallTimeout(callTimeout);
-        fixture.store.setFaultInjector(call -> call.operation() == Operation.PUT && putCount.incrementAndGet() <= partitionCount ? StoreFault.HANG : StoreFault.NONE);
+        fixture.store.setFaultInjector(
+                call -> call.operation() == Operation.PUT && putCount.incrementAndGet() <= partitionCount
+                        ? StoreFault.HANG
+                        : StoreFault.NONE);
         for (int partition = 0; partition < partitionCount; partition++) {
             fixture.writeSegments(partition, 1, 1, 100);
         }

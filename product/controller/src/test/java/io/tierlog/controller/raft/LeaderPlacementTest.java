@@ -1,6 +1,10 @@
 package io.tierlog.controller.raft;
 
 import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.Test;
 
 /** The leadership goes to a controller that the brokers are connected to. */
@@ -30,5 +34,35 @@ class LeaderPlacementTest extends QuorumFixture {
 
         waitUntil(follower::isLeader);
         appendEntries(1);
+    }
+
+    /** A leader that waits for the hanging voter cannot take two samples within the timeout of a call. */
+    @Test
+    void hangingVoterDoesNotDelayTheTransfer() throws Exception {
+        Duration callTimeout = Duration.ofSeconds(1);
+        nodes.set(1, createNode(2, addresses, Duration.ofHours(1)));
+        startQuorum();
+        nodes.get(1).getLog().setClientCounter(() -> {
+            LockSupport.parkNanos(callTimeout.multipliedBy(2).toNanos());
+            return 0;
+        });
+
+        // Each leader counts fewer clients than its follower, so the transfer repeats until one is undisturbed by load.
+        List<RaftTestNode> successors = new CopyOnWriteArrayList<>();
+        for (RaftTestNode node : List.of(nodes.get(0), nodes.get(2))) {
+            var previousCallNanos = new AtomicLong(System.nanoTime() - callTimeout.toNanos());
+            node.getLog().setClientCounter(() -> {
+                if (!Thread.currentThread().getName().startsWith("raft-call-")) {
+                    return 0;
+                }
+                long nowNanos = System.nanoTime();
+                if (nowNanos - previousCallNanos.getAndSet(nowNanos) < callTimeout.toNanos()) {
+                    successors.add(node);
+                }
+                return 1;
+            });
+        }
+
+        waitUntil(() -> successors.stream().anyMatch(RaftTestNode::isLeader));
     }
 }

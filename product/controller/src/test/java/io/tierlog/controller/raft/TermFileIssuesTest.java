@@ -5,11 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tierlog.simulatedio.ExpectedFailure;
 import java.io.IOException;
+import java.io.StringReader;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.io.StringReader;
-import java.util.Properties;
 import java.time.Duration;
+import java.util.Properties;
 import org.junit.jupiter.api.Test;
 
 /** A failed write of the file in which Ratis stores the term and the vote. */
@@ -23,7 +23,10 @@ class TermFileIssuesTest extends QuorumFixture {
         appendEntries(1);
         waitUntilAllNodesAgree();
         RaftTestNode leader = waitForLeader();
-        Path termFile = listFiles(node, "raft-meta").stream().filter(path -> path.endsWith("raft-meta")).findFirst().orElseThrow();
+        Path termFile = listFiles(node, "raft-meta").stream()
+                .filter(path -> path.endsWith("raft-meta"))
+                .findFirst()
+                .orElseThrow();
         // Ratis writes the term into this file, and then renames it.
         Files.createDirectories(termFile.resolveSibling("raft-meta.tmp").resolve("child"));
         long storedTerm = readTerm(termFile);

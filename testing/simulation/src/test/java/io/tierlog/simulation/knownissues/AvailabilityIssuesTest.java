@@ -4,14 +4,14 @@ import static io.tierlog.simulatedio.ExpectedFailures.assertPromise;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tierlog.common.PartitionId;
+import io.tierlog.metadata.rpc.ControllerRequest;
 import io.tierlog.simulatedio.ExpectedFailure;
 import io.tierlog.simulatedio.StoreFault;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import io.tierlog.metadata.rpc.ControllerRequest;
-import java.util.Collections;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 

@@ -44,7 +44,10 @@ class SlowStoreTest extends ScenarioFixture {
                         .allMatch(partition -> partition.remoteEndOffset() == 1));
 
         // The link needs TRANSFER_DURATION for one transfer of every segment, so this bounds the time that it is busy.
-        long objectBytes = cluster.listObjects("data/").stream().mapToLong(ObjectSummary::sizeBytes).max().orElseThrow();
+        long objectBytes = cluster.listObjects("data/").stream()
+                .mapToLong(ObjectSummary::sizeBytes)
+                .max()
+                .orElseThrow();
         long uploadedBytes = cluster.getStoreFaults().getStatistics().trafficByPath().entrySet().stream()
                 .filter(entry -> entry.getKey().endsWith(".segment"))
                 .mapToLong(entry -> entry.getValue().uploadedBytes())
