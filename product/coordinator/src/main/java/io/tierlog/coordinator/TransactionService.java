@@ -108,8 +108,9 @@ public final class TransactionService {
                             write,
                             () -> stageWhenAdmitted(groups, write, producer, request, connectionNanos, result),
                             result::completeExceptionally)) {
-                result.complete(groups.offsets()
-                        .commitOffsets(request, new CommitSender(write.transactionalId(), producer, connectionNanos)));
+                OffsetCommitResponseData response = groups.offsets()
+                        .commitOffsets(request, new CommitSender(write.transactionalId(), producer, connectionNanos));
+                Futures.forwardOutcome(groups.log().awaitWitness().thenApply(_ -> response), result);
             }
         } catch (RequestException refusal) {
             result.completeExceptionally(refusal);

@@ -466,6 +466,11 @@ final class FakeBroker implements CoordinatorHost {
     }
 
     @Override
+    public CompletableFuture<?> awaitWitness(Leadership leadership) {
+        return awaitUpload(leadership);
+    }
+
+    @Override
     public CompletableFuture<ControllerRequest.ProducerIdBlock> allocateProducerIds() {
         if (!hasController) {
             return CompletableFuture.failedFuture(

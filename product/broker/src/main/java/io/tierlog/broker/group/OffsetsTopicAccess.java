@@ -1,5 +1,7 @@
 package io.tierlog.broker.group;
 
+import io.tierlog.common.PartitionId;
+import java.time.Duration;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.tierlog.broker.LogService;
@@ -29,6 +31,7 @@ import org.apache.kafka.common.requests.ListOffsetsRequest;
 /** Gives the group coordinator access to the offsets topic through one shard's {@link LogService}. */
 public final class OffsetsTopicAccess implements CoordinatorHost {
     private static final int TIMEOUT_MS = 5_000;
+    private static final int POLL_INTERVAL_MS = 100;
 
     /** Bounds the time for which replaying one read occupies the shard. */
     private static final int READ_BYTES = 256 << 10;
@@ -136,8 +139,8 @@ public final class OffsetsTopicAccess implements CoordinatorHost {
 
     @Override
     public CompletableFuture<?> supersedeRecords(Leadership leadership, long offset) {
-        return controller.sendRequest(
-                new ControllerRequest.SupersedeRecords(leadership.partitionId(), leadership.leaderEpoch(), offset));
+        return awaitCommittedOffset(leadership).thenCompose(_ -> controller.sendRequest(
+                new ControllerRequest.SupersedeRecords(leadership.partitionId(), leadership.leaderEpoch(), offset)));
     }
 
     @Override
@@ -148,6 +151,40 @@ public final class OffsetsTopicAccess implements CoordinatorHost {
     @Override
     public CompletableFuture<?> awaitUpload(Leadership leadership) {
         return logService.awaitBucket(leadership.partitionId(), leadership.leaderEpoch(), TIMEOUT_MS);
+    }
+
+    @Override
+    public CompletableFuture<?> awaitWitness(Leadership leadership) {
+        CompletableFuture<Void> result = awaitCommittedOffset(leadership);
+        var _ = awaitUpload(leadership).thenRun(() -> result.complete(null));
+        return result;
+    }
+
+    /** Completes when the metadata has the current high watermark. */
+    private CompletableFuture<Void> awaitCommittedOffset(Leadership leadership) {
+        CompletableFuture<Void> result = new CompletableFuture<>();
+        getEventLoop()
+                .handleCompletion(
+                        confirmHighWatermark(leadership),
+                        endOffset -> pollCommittedOffset(leadership, endOffset, TIMEOUT_MS, result),
+                        result::completeExceptionally);
+        return result;
+    }
+
+    private void pollCommittedOffset(Leadership leadership, long endOffset, int remainingMs, CompletableFuture<Void> result) {
+        PartitionId partitionId = leadership.partitionId();
+        if (endOffset <= Math.max(getImage().getCommittedLog(partitionId).endOffset(), getImage().findStoredEndOffset(partitionId))) {
+            result.complete(null);
+        } else if (remainingMs <= 0) {
+            result.completeExceptionally(new RequestException(
+                    Errors.REQUEST_TIMED_OUT,
+                    "The metadata lacks highWatermark=%d of %s after timeoutMs=%d".formatted(endOffset, leadership, TIMEOUT_MS)));
+        } else if (!result.isDone()) {
+            getEventLoop()
+                    .schedule(
+                            Duration.ofMillis(POLL_INTERVAL_MS),
+                            () -> pollCommittedOffset(leadership, endOffset, remainingMs - POLL_INTERVAL_MS, result));
+        }
     }
 
     @Override

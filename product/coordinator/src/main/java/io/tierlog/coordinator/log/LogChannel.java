@@ -80,8 +80,21 @@ public final class LogChannel {
 
     /** Completes {@code result} when the bucket has every committed record. A failure leaves the channel open. */
     void awaitUpload(CompletableFuture<Void> result) {
+        forwardOutcome(log.awaitUpload(leadership), result);
+    }
+
+    /** Like {@link #awaitUpload} for {@link OffsetsLog#awaitWitness}. */
+    void awaitWitness(CompletableFuture<Void> result) {
+        forwardOutcome(log.awaitWitness(leadership), result);
+    }
+
+    boolean requiresWitness() {
+        return imageSupplier.get().hasRemoteAckTopic();
+    }
+
+    private void forwardOutcome(CompletableFuture<?> operation, CompletableFuture<Void> result) {
         loop.handleCompletion(
-                log.awaitUpload(leadership),
+                operation,
                 _ -> runTask(() -> result.complete(null)),
                 failure -> runTask(() -> result.completeExceptionally(
                         new RequestException(Errors.COORDINATOR_NOT_AVAILABLE, String.valueOf(failure.getMessage())))));

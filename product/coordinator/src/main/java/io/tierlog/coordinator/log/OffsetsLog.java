@@ -21,7 +21,7 @@ public interface OffsetsLog {
     /** Returns whole, verified batches from {@code offset} on; none if they are not available yet. */
     CompletableFuture<ByteBuffer> readBatches(Leadership leadership, long offset);
 
-    /** Records that a committed checkpoint starts at {@code offset}, so that loads start there and replicas evict what precedes it. */
+    /** Records that a committed checkpoint starts at {@code offset}, so that loads start there and replicas evict what precedes it. Old disks that lack the checkpoint then cause a gap. */
     CompletableFuture<?> supersedeRecords(Leadership leadership, long offset);
 
     /** Raises the log start offset to {@code offset}, and returns the new log start offset. */
@@ -29,4 +29,7 @@ public interface OffsetsLog {
 
     /** Completes when the bucket has every record that was committed before the call. */
     CompletableFuture<?> awaitUpload(Leadership leadership);
+
+    /** Like {@link #awaitUpload}, but the committed offset in the metadata suffices too. Old disks then cannot lose the records without a gap. */
+    CompletableFuture<?> awaitWitness(Leadership leadership);
 }

@@ -31,12 +31,26 @@ public final class StateLog {
         writer.writeRecord(record);
     }
 
-    /** Completes when every record written so far is committed and, with {@code remoteAck}, in the bucket. */
+    /** Completes when every record written so far is committed and, with {@code remoteAck}, in the bucket. Otherwise they are
+     * {@linkplain OffsetsLog#awaitWitness witnessed} if any topic has {@code remote.ack.enable}, because a transaction may add it later.
+     */
     public CompletableFuture<Void> awaitCommit(boolean remoteAck) {
         CompletableFuture<Void> result = new CompletableFuture<>();
-        Runnable complete = () -> result.complete(null);
-        writer.awaitCommit(remoteAck ? () -> channel.awaitUpload(result) : complete);
+        writer.awaitCommit(() -> {
+            if (remoteAck) {
+                channel.awaitUpload(result);
+            } else if (channel.requiresWitness()) {
+                channel.awaitWitness(result);
+            } else {
+                result.complete(null);
+            }
+        });
         return result;
+    }
+
+    /** Like {@code awaitCommit(false)} for a response, which awaits the commit anyway. */
+    public CompletableFuture<Void> awaitWitness() {
+        return channel.requiresWitness() ? awaitCommit(false) : CompletableFuture.completedFuture(null);
     }
 
     /** Completes when the leader epoch is proven to have been current after this call. */

@@ -56,11 +56,10 @@ final class MarkerDelivery {
         };
         repeatUntilSuccess(
                 () -> log.awaitCommit(!unsent.isEmpty() && requiresUpload(decision))
-                        .whenComplete((_, failure) -> {
-                            if (failure != null) {
-                                sendMarkers.accept(participant -> proceedsWithoutUpload(decision, participant));
-                            }
-                        }),
+                        .exceptionallyCompose(failure -> log.awaitCommit(false).thenCompose(_ -> {
+                            sendMarkers.accept(participant -> proceedsWithoutUpload(decision, participant));
+                            return CompletableFuture.failedFuture(failure);
+                        })),
                 createBackoff(),
                 () -> sendMarkers.accept(_ -> true));
     }
@@ -68,7 +67,7 @@ final class MarkerDelivery {
     /** Completes when {@code participant} may apply {@code decision}. */
     CompletableFuture<Void> awaitDurability(TransactionalId.Decision decision, PartitionId participant) {
         CompletableFuture<Void> commit = log.awaitCommit(requiresUpload(decision));
-        return proceedsWithoutUpload(decision, participant) ? commit.exceptionally(_ -> null) : commit;
+        return proceedsWithoutUpload(decision, participant) ? commit.exceptionallyCompose(_ -> log.awaitCommit(false)) : commit;
     }
 
     /**

@@ -141,7 +141,7 @@ public final class TransactionCoordinator {
             id.connection.setConnection(connectionNanos);
             ProducerIdentity producer = obtainUsableProducer(id);
             return awaitMarkers(
-                    id, () -> listBlockingDecisions(id).isEmpty(), () -> CompletableFuture.completedFuture(producer));
+                    id, () -> listBlockingDecisions(id).isEmpty(), () -> log.awaitWitness().thenApply(_ -> producer));
         });
     }
 
@@ -547,9 +547,7 @@ public final class TransactionCoordinator {
     }
 
     private <T> CompletableFuture<T> awaitUpload(TransactionalId id, T result) {
-        return id.needsUpload()
-                ? log.awaitCommit(true).thenApply(_ -> result)
-                : CompletableFuture.completedFuture(result);
+        return (id.needsUpload() ? log.awaitCommit(true) : log.awaitWitness()).thenApply(_ -> result);
     }
 
     private TransactionalId requireProducer(String name, ProducerIdentity producer) {
