@@ -83,6 +83,7 @@ final class ActiveController implements BucketJobs.Host {
     private final RegistrationGuard registrationGuard;
     private final LogSurveys surveys;
     private final ProposalQueue proposals;
+    private final RepeatedReports repeatedReports;
     private final LogReports logReports = new LogReports();
     private final SessionSynchronizer synchronizer;
     private final PeriodicDecisions periodicDecisions;
@@ -131,6 +132,7 @@ final class ActiveController implements BucketJobs.Host {
                         this::computeMedianClockMs,
                         config.deletionDelay().toMillis()),
                 owner::restartLeadership);
+        this.repeatedReports = new RepeatedReports(logReports, proposals);
         this.synchronizer = new SessionSynchronizer(
                 history, worker, config.snapshotChunkBytes(), environment.fatalErrorHandler(), loop);
         this.periodicDecisions = new PeriodicDecisions(config, runningClock, clusterClock, loop, proposals, detector);
@@ -268,8 +270,11 @@ final class ActiveController implements BucketJobs.Host {
             case BrokerMessage.Request(long requestId, ControllerRequest.ReportCommittedLogs report) -> {
                 // The reports of all brokers share the entry of the next tick.
                 logReports.addCommittedLogs(report);
-                session.sendMessage(new ControllerMessage.Result(
-                        requestId, MetadataCodec.encodeResult(new ControllerRequest.Done())));
+                confirmReport(session, requestId);
+            }
+            case BrokerMessage.Request(long requestId, ControllerRequest.ReportLog report) when logReports.containsReport(report) -> {
+                repeatedReports.submitReport(report);
+                confirmReport(session, requestId);
             }
             case BrokerMessage.Request request -> handleRequest(session, request);
             case BrokerMessage.ImageConfirmed(long round) -> {
@@ -331,6 +336,10 @@ final class ActiveController implements BucketJobs.Host {
     private List<BrokerSession> listSessions() {
         return Stream.concat(detector.getSessions().stream(), readers.getSessions().stream())
                 .toList();
+    }
+
+    private static void confirmReport(BrokerSession session, long requestId) {
+        session.sendMessage(new ControllerMessage.Result(requestId, MetadataCodec.encodeResult(new ControllerRequest.Done())));
     }
 
     /** A replaced leader can pass an entry of this one to a broker before this one has applied it. That broker connects again. */

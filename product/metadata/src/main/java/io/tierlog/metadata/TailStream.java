@@ -1,5 +1,9 @@
 package io.tierlog.metadata;
 
+import io.tierlog.common.SortedLists;
+import io.tierlog.common.PartitionId;
+import java.util.function.ToLongFunction;
+import java.util.Comparator;
 import io.tierlog.common.format.AddedField;
 import java.util.List;
 
@@ -9,7 +13,7 @@ import java.util.List;
  * @param trimSequence the objects below it are redundant, and are deleted
  * @param trimIndex the index of the entry that set {@code trimSequence}
  * @param endSequence the sequence of the seal, or {@link #UNSEALED}
- * @param extents the records of a sealed stream that were not redundant when its last object was written
+ * @param extents the records of a sealed stream that were not redundant when its last object was written, by partition
  * @param statusTimeMs the cluster time of the last change of {@code status}, or of the last progress towards the seal
  * @param requiresSeal a topic has switched {@code remote.ack.enable} off while the stream was unsealed, so the stream may have
  *     the only copy of records that were acknowledged with it
@@ -37,6 +41,16 @@ public record TailStream(
         SEALED,
         /** Every object but the seal has been deleted once. The deletion is repeated, because a PUT can land late. */
         DELETED
+    }
+
+    public TailStream {
+        extents = extents.stream().sorted(Comparator.comparing(TailExtent::partitionId)).toList();
+    }
+
+    /** Returns the {@link #extents} of one partition, in logarithmic time. */
+    public List<TailExtent> listExtents(PartitionId partitionId) {
+        ToLongFunction<TailExtent> order = extent -> Integer.signum(extent.partitionId().compareTo(partitionId));
+        return extents.subList(SortedLists.findFirstAbove(extents, order, -1), SortedLists.findFirstAbove(extents, order, 0));
     }
 
     /** Returns whether the stream's broker may write further objects. */

@@ -46,8 +46,7 @@ public record TailStreams(
     /** Returns what the sealed streams hold of a partition, in the order of the start offsets. */
     public List<TailExtent> listSealedExtents(PartitionId partitionId) {
         return streams.values().stream()
-                .flatMap(stream -> stream.extents().stream())
-                .filter(extent -> extent.partitionId().equals(partitionId))
+                .flatMap(stream -> stream.listExtents(partitionId).stream())
                 .sorted(Comparator.comparingLong(TailExtent::startOffset))
                 .toList();
     }

@@ -89,6 +89,10 @@ public final class LogReports {
         return reports.getOrDefault(partitionId, Map.of()).values();
     }
 
+    public boolean containsReport(ReportLog report) {
+        return report.equals(getReport(report.partitionId(), report.brokerId()));
+    }
+
     void addReport(ReportLog report) {
         reports.computeIfAbsent(report.partitionId(), _ -> new TreeMap<>()).put(report.brokerId(), report);
     }

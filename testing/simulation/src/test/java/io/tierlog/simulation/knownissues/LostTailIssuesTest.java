@@ -1,5 +1,7 @@
 package io.tierlog.simulation.knownissues;
 
+import java.util.concurrent.CompletableFuture;
+import java.util.Collections;
 import static io.tierlog.simulatedio.ExpectedFailures.assertPromise;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -132,6 +134,24 @@ class LostTailIssuesTest extends KnownIssueFixture {
         startBrokers(FIRST_BROKERS);
 
         assertThat(tryProduceBatch(orders, createBatch(VALUE))).contains(1L);
+    }
+
+    @Test
+    void decidesOtherRequestsWhileManyReplicasRepeatTheirReports() {
+        sendToController(new ControllerRequest.CreateTopic(
+                "positions", -1, -1, Collections.nCopies(400, FIRST_BROKERS), new TreeMap<>(REMOTE_ACK), false));
+        cluster.waitUntilHealthy();
+        runForSeconds(3);
+        killBrokers(FIRST_BROKERS);
+        store.setOutage(true);
+        runForSeconds(2);
+        startBrokers(FIRST_BROKERS);
+        runForSeconds(10);
+
+        CompletableFuture<?> barrier = cluster.sendToController(new ControllerRequest.ReadBarrier());
+        runForSeconds(1);
+
+        assertThat(barrier).isCompleted();
     }
 
     @Test
