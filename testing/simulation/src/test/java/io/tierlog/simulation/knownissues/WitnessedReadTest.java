@@ -1,5 +1,10 @@
 package io.tierlog.simulation.knownissues;
 
+import io.tierlog.simulatedio.SimulatedDisk;
+import io.tierlog.simulatedio.ExpectedFailures;
+import io.tierlog.simulatedio.ExpectedFailure;
+import org.junit.jupiter.api.Test;
+import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tierlog.common.PartitionId;
@@ -76,6 +81,24 @@ class WitnessedReadTest extends KnownIssueFixture {
         store.clearFaults();
 
         assertThat(simulation.await(offset)).isEqualTo(timestamp < 0 ? 2 : 1);
+    }
+
+    @Test
+    @ExpectedFailure("After a restore with old disks, an offset that was read during a store outage is used again")
+    void reusesNoOffsetThatOnlyTheLostMetadataHadWitnessed() {
+        runForSeconds(5);
+        List<SimulatedDisk.Snapshot> oldDisks = FIRST_BROKERS.stream()
+                .map(brokerId -> getNode(brokerId).getDisk().takeSnapshot())
+                .toList();
+        store.setOutage(true);
+        measureRead(1);
+        killBrokers(FIRST_BROKERS);
+        FIRST_BROKERS.forEach(brokerId -> getNode(brokerId).getDisk().restoreSnapshot(oldDisks.get(brokerId - 1)));
+        restoreControllers();
+        recoverPartitions();
+
+        long offset = produceValue(orders, "later");
+        ExpectedFailures.assertPromise(() -> assertThat(offset).isGreaterThan(1));
     }
 
     /** Writes with {@code acks=1}, so that no producer waits for the bucket. */
