@@ -114,6 +114,11 @@ final class SegmentUploader {
                 }
                 return;
             }
+            // A recovery keeps an object above a hole, and aborts the transactions whose markers are in that hole.
+            if (replica.getTopic().config().remoteAckEnabled()
+                    && offset > Math.max(replica.getRemoteLog().endOffset(), replica.getImage().findStoredEndOffset(replica.getPartitionId()))) {
+                return;
+            }
             window.add(new PendingSegment(segment, client.createBackoff()));
         }
     }

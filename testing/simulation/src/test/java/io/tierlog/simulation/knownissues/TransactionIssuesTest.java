@@ -1,5 +1,6 @@
 package io.tierlog.simulation.knownissues;
 
+import io.tierlog.objectformat.ObjectKeys;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tierlog.common.PartitionId;
@@ -313,6 +314,26 @@ class TransactionIssuesTest extends KnownIssueFixture {
         recoverPartitions();
 
         assertThat(commitTransaction(transaction)).isFalse();
+    }
+
+    @Test
+    void keepsACommitWhoseMarkerPrecedesAnUploadedSegment() {
+        PartitionId orders = createTopic("orders", List.of(4), Map.of("remote.ack.enable", "true", "segment.ms", "500"));
+        producer = transactions.startProducer(true, SHORT_TIMEOUT);
+        Transaction transaction = writeTransaction(orders);
+        cluster.flushPartition(orders, false);
+        refuseStoreCalls(call -> {
+            ObjectKeys.ParsedKey key = ObjectKeys.parseKey(call.key());
+            return call.nodeName().equals(getNode(4).getName()) && (key == null || key.upload().startOffset() == 1);
+        });
+        assertThat(commitTransaction(transaction)).isTrue();
+        runForSeconds(2);
+        producer.writeRecord(producer.beginTransaction(), orders);
+        runForSeconds(3);
+        eraseBrokers(List.of(4));
+        recoverPartitions();
+
+        assertThat(transactions.isVisible(transaction, orders)).isTrue();
     }
 
     @Test
