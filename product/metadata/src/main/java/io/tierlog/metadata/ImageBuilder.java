@@ -156,7 +156,7 @@ final class ImageBuilder {
             case MetadataRecord.GapRecorded(PartitionId partitionId, OffsetRange gap, boolean isHole) -> {
                 TailRecovery recovery = getPartition(partitionId).state().recovery();
                 boolean skipsTailObjects = (recovery != null && recovery.skipsUnreadable())
-                        || tail.findSealedEnd(partitionId).endOffset() > gap.startOffset();
+                        || tail.mayHaveHadRecords(partitionId, gap.startOffset());
                 changeRemoteLog(partitionId, log -> log.recordGap(gap, isHole, skipsTailObjects));
                 unpublishedGaps = unpublishedGaps.plus(partitionId, new UnpublishedGap(gap, position.index()));
             }

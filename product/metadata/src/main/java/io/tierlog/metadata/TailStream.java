@@ -17,6 +17,7 @@ import java.util.List;
  * @param statusTimeMs the cluster time of the last change of {@code status}, or of the last progress towards the seal
  * @param requiresSeal a topic has switched {@code remote.ack.enable} off while the stream was unsealed, so the stream may have
  *     the only copy of records that were acknowledged with it
+ * @param lacksLastObject the object before the seal is missing, so {@code extents} omit its records
  */
 public record TailStream(
         long streamId,
@@ -28,7 +29,8 @@ public record TailStream(
         long trimIndex,
         long endSequence,
         List<TailExtent> extents,
-        @AddedField boolean requiresSeal) {
+        @AddedField boolean requiresSeal,
+ @AddedField boolean lacksLastObject) {
     public static final long UNSEALED = Long.MAX_VALUE;
 
     /** The states of a stream, in the order in which it passes them; it may skip {@link #RETIRED}. */
@@ -73,7 +75,7 @@ public record TailStream(
                 trimIndex,
                 endSequence,
                 extents,
-                requiresSeal);
+                requiresSeal, lacksLastObject);
     }
 
     public TailStream withRequiredSeal() {
@@ -87,10 +89,10 @@ public record TailStream(
                 trimIndex,
                 endSequence,
                 extents,
-                true);
+                true, lacksLastObject);
     }
 
-    public TailStream withSeal(long sequence, List<TailExtent> sealedExtents, long clusterTimeMs) {
+    public TailStream withSeal(long sequence, List<TailExtent> sealedExtents, boolean isLastObjectMissing, long clusterTimeMs) {
         return new TailStream(
                 streamId,
                 brokerId,
@@ -101,7 +103,7 @@ public record TailStream(
                 trimIndex,
                 sequence,
                 sealedExtents,
-                false);
+                false, isLastObjectMissing);
     }
 
     TailStream withTrim(long sequence, long index) {
@@ -115,6 +117,6 @@ public record TailStream(
                 index,
                 endSequence,
                 sequence == endSequence ? List.of() : extents,
-                requiresSeal);
+                requiresSeal, lacksLastObject);
     }
 }

@@ -59,6 +59,13 @@ public record TailStreams(
                 .orElse(LogPosition.EMPTY);
     }
 
+    /** Returns whether a tail object may have had records of a partition from {@code offset} on, even one that is missing now. */
+    boolean mayHaveHadRecords(PartitionId partitionId, long offset) {
+        return findSealedEnd(partitionId).endOffset() > offset
+                || confirmedEnds.getOrDefault(partitionId, LogPosition.EMPTY).endOffset() > offset
+                || streams.values().stream().anyMatch(TailStream::lacksLastObject);
+    }
+
     /** Returns the exclusive offset up to which the sealed streams continue a log that ends at {@code logEndOffset}. */
     public long findReplayEndOffset(PartitionId partitionId, long logEndOffset) {
         return TailExtent.findContiguousEndOffset(listSealedExtents(partitionId), logEndOffset);

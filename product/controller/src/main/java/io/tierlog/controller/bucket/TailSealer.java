@@ -223,7 +223,9 @@ final class TailSealer {
 
     /** The decision ignores a seal that a trim has passed, and the next attempt then writes another. */
     private void recordSeal(long streamId, Sealing sealing, StreamEnd end, List<TailExtent> extents) {
-        host.proposeDecision(entry -> entry.getTailDecisions().recordSeal(streamId, end.sequence(), extents), () -> {
+        ObjectStore.ObjectSummary object = end.lastObject();
+        long objectEndSequence = object == null ? 0 : TailKey.parseSequence(object.key()) + 1;
+        host.proposeDecision(entry -> entry.getTailDecisions().recordSeal(streamId, end.sequence(), extents, objectEndSequence), () -> {
             extents.forEach(this::reportReplacedRecords);
             startAttempt(streamId, sealing);
         });

@@ -97,8 +97,11 @@ public final class TailDecisions {
         }
     }
 
-    /** Records the seal at {@code sequence}, unless a trim has passed it: that key was then absent because it had been deleted. */
-    public void recordSeal(long streamId, long sequence, List<TailExtent> extents) {
+    /** Records the seal at {@code sequence}, unless a trim has passed it: that key was then absent because it had been deleted.
+     *
+     * @param objectEndSequence the sequence after the last object that exists, or 0
+     */
+    public void recordSeal(long streamId, long sequence, List<TailExtent> extents, long objectEndSequence) {
         MetadataImage image = entry.getImage();
         TailStream stream = image.tail().getStream(streamId);
         if (stream != null && !stream.hasSeal() && sequence >= stream.trimSequence()) {
@@ -106,7 +109,7 @@ public final class TailDecisions {
                     .filter(extent -> !extent.isRedundant(image))
                     .toList();
             entry.addRecord(new MetadataRecord.TailStreamChanged(
-                    stream.withSeal(sequence, requiredExtents, image.clusterTimeMs())));
+                    stream.withSeal(sequence, requiredExtents, Math.max(objectEndSequence, stream.trimSequence()) < sequence, image.clusterTimeMs())));
         }
     }
 
@@ -169,7 +172,7 @@ public final class TailDecisions {
                 MetadataPosition.NONE.index(),
                 TailStream.UNSEALED,
                 List.of(),
-                false);
+                false, false);
         entry.addRecord(new MetadataRecord.TailStreamChanged(stream));
         return stream;
     }

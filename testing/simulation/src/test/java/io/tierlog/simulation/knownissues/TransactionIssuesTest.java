@@ -1,5 +1,7 @@
 package io.tierlog.simulation.knownissues;
 
+import io.tierlog.simulatedio.StoreFault;
+import java.util.ArrayList;
 import io.tierlog.objectformat.ObjectKeys;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -334,6 +336,35 @@ class TransactionIssuesTest extends KnownIssueFixture {
         recoverPartitions();
 
         assertThat(transactions.isVisible(transaction, orders)).isTrue();
+    }
+
+    /** A broker reports its tail to the controller after a second; otherwise only the seal shows that an object is missing. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void commitsNoTransactionWhoseLastTailObjectIsLost(boolean isReported) {
+        PartitionId orders = createTopic("orders", List.of(4), REMOTE_ACK);
+        producer = transactions.startProducer(true, LONG_TIMEOUT);
+        Transaction transaction = writeTransaction(orders);
+        runForSeconds(3);
+        List<String> keys = new ArrayList<>();
+        store.setFaultInjector(call -> {
+            if (call.nodeName().equals(getNode(4).getName()) && call.key().startsWith("tail/")) {
+                keys.add(call.key());
+            }
+            return StoreFault.NONE;
+        });
+        simulation.await(producer.writeRecord(transaction, orders));
+        runForSeconds(isReported ? 3 : 0);
+        eraseBrokers(List.of(4));
+        if (!isReported) {
+            store.getBucket().corruptObject(keys.getLast(), 40);
+            runForSeconds(10);
+        }
+        store.getBucket().removeObject(keys.getLast());
+        recoverPartitions();
+
+        assertThat(commitTransaction(transaction)).isFalse();
+        assertThat(transactions.isVisible(transaction, orders)).isFalse();
     }
 
     @Test
