@@ -7,10 +7,10 @@ listed the transaction as open, so the records counted as aborted, although the 
 
 **Cause.** A partition uploads several segments at a time, and so can get ahead of what the bucket has contiguously.
 
-**Fix.** With the setting, a segment's upload starts only when the metadata shows everything below it to be in the bucket, in segments or in tail objects. No hole can then lie below it, unless an object is damaged.
+**Fix.** With the setting, a segment's upload starts only when the metadata shows every marker below it to be in the bucket, in segments or in tail objects. No hole can then hold one, unless an object is damaged.
 
 **Rejected.** Leaving such a segment out of the recovery gives up a surviving copy.
 
 **Test.** `TransactionIssuesTest.keepsACommitWhoseMarkerPrecedesAnUploadedSegment` fails without the fix.
 
-**Cost.** While tail objects lag, a partition uploads one segment at a time. The metadata learns of them about a second late, which matters only for segments that close faster than they upload.
+**Cost.** While tail objects lag, a partition with transactions, or one that has just restarted, uploads one segment at a time. The metadata learns of them about a second late, which matters only for segments that close faster than they upload.

@@ -272,7 +272,8 @@ final class ActiveController implements BucketJobs.Host {
                 logReports.addCommittedLogs(report);
                 confirmReport(session, requestId);
             }
-            case BrokerMessage.Request(long requestId, ControllerRequest.ReportLog report) when logReports.containsReport(report) -> {
+            case BrokerMessage.Request(long requestId, ControllerRequest.ReportLog report)
+            when logReports.containsReport(report) -> {
                 repeatedReports.submitReport(report);
                 confirmReport(session, requestId);
             }
@@ -339,7 +340,8 @@ final class ActiveController implements BucketJobs.Host {
     }
 
     private static void confirmReport(BrokerSession session, long requestId) {
-        session.sendMessage(new ControllerMessage.Result(requestId, MetadataCodec.encodeResult(new ControllerRequest.Done())));
+        session.sendMessage(
+                new ControllerMessage.Result(requestId, MetadataCodec.encodeResult(new ControllerRequest.Done())));
     }
 
     /** A replaced leader can pass an entry of this one to a broker before this one has applied it. That broker connects again. */

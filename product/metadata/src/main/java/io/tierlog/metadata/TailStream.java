@@ -1,11 +1,11 @@
 package io.tierlog.metadata;
 
-import io.tierlog.common.SortedLists;
 import io.tierlog.common.PartitionId;
-import java.util.function.ToLongFunction;
-import java.util.Comparator;
+import io.tierlog.common.SortedLists;
 import io.tierlog.common.format.AddedField;
+import java.util.Comparator;
 import java.util.List;
+import java.util.function.ToLongFunction;
 
 /**
  * The tail objects that one broker process writes under sequential keys, from sequence 0 on.
@@ -30,7 +30,7 @@ public record TailStream(
         long endSequence,
         List<TailExtent> extents,
         @AddedField boolean requiresSeal,
- @AddedField boolean lacksLastObject) {
+        @AddedField boolean lacksLastObject) {
     public static final long UNSEALED = Long.MAX_VALUE;
 
     /** The states of a stream, in the order in which it passes them; it may skip {@link #RETIRED}. */
@@ -46,13 +46,17 @@ public record TailStream(
     }
 
     public TailStream {
-        extents = extents.stream().sorted(Comparator.comparing(TailExtent::partitionId)).toList();
+        extents = extents.stream()
+                .sorted(Comparator.comparing(TailExtent::partitionId))
+                .toList();
     }
 
     /** Returns the {@link #extents} of one partition, in logarithmic time. */
     public List<TailExtent> listExtents(PartitionId partitionId) {
-        ToLongFunction<TailExtent> order = extent -> Integer.signum(extent.partitionId().compareTo(partitionId));
-        return extents.subList(SortedLists.findFirstAbove(extents, order, -1), SortedLists.findFirstAbove(extents, order, 0));
+        ToLongFunction<TailExtent> order =
+                extent -> Integer.signum(extent.partitionId().compareTo(partitionId));
+        return extents.subList(
+                SortedLists.findFirstAbove(extents, order, -1), SortedLists.findFirstAbove(extents, order, 0));
     }
 
     /** Returns whether the stream's broker may write further objects. */
@@ -75,7 +79,8 @@ public record TailStream(
                 trimIndex,
                 endSequence,
                 extents,
-                requiresSeal, lacksLastObject);
+                requiresSeal,
+                lacksLastObject);
     }
 
     public TailStream withRequiredSeal() {
@@ -89,10 +94,12 @@ public record TailStream(
                 trimIndex,
                 endSequence,
                 extents,
-                true, lacksLastObject);
+                true,
+                lacksLastObject);
     }
 
-    public TailStream withSeal(long sequence, List<TailExtent> sealedExtents, boolean isLastObjectMissing, long clusterTimeMs) {
+    public TailStream withSeal(
+            long sequence, List<TailExtent> sealedExtents, boolean isLastObjectMissing, long clusterTimeMs) {
         return new TailStream(
                 streamId,
                 brokerId,
@@ -103,7 +110,8 @@ public record TailStream(
                 trimIndex,
                 sequence,
                 sealedExtents,
-                false, isLastObjectMissing);
+                false,
+                isLastObjectMissing);
     }
 
     TailStream withTrim(long sequence, long index) {
@@ -117,6 +125,7 @@ public record TailStream(
                 index,
                 endSequence,
                 sequence == endSequence ? List.of() : extents,
-                requiresSeal, lacksLastObject);
+                requiresSeal,
+                lacksLastObject);
     }
 }

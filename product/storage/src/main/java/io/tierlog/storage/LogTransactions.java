@@ -51,4 +51,7 @@ public interface LogTransactions {
                 listOpenTransactions(endOffset),
                 listContinuedCommits(offsets));
     }
+
+    /** Returns an offset from which on the log has no marker. */
+    long getMarkerEndOffset();
 }

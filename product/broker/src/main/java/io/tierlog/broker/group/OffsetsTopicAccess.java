@@ -1,13 +1,12 @@
 package io.tierlog.broker.group;
 
-import io.tierlog.common.PartitionId;
-import java.time.Duration;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.tierlog.broker.LogService;
 import io.tierlog.broker.admin.ListedOffset;
 import io.tierlog.broker.fetch.ReadSession;
 import io.tierlog.broker.write.AppendCallback;
+import io.tierlog.common.PartitionId;
 import io.tierlog.common.RequestException;
 import io.tierlog.common.io.Clock;
 import io.tierlog.common.io.ClusterTimeEstimator;
@@ -23,6 +22,7 @@ import io.tierlog.metadata.rpc.ControllerClient;
 import io.tierlog.metadata.rpc.ControllerRequest;
 import io.tierlog.replication.leader.Leadership;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.common.protocol.Errors;
@@ -139,8 +139,9 @@ public final class OffsetsTopicAccess implements CoordinatorHost {
 
     @Override
     public CompletableFuture<?> supersedeRecords(Leadership leadership, long offset) {
-        return awaitCommittedOffset(leadership).thenCompose(_ -> controller.sendRequest(
-                new ControllerRequest.SupersedeRecords(leadership.partitionId(), leadership.leaderEpoch(), offset)));
+        return awaitCommittedOffset(leadership)
+                .thenCompose(_ -> controller.sendRequest(new ControllerRequest.SupersedeRecords(
+                        leadership.partitionId(), leadership.leaderEpoch(), offset)));
     }
 
     @Override
@@ -171,14 +172,19 @@ public final class OffsetsTopicAccess implements CoordinatorHost {
         return result;
     }
 
-    private void pollCommittedOffset(Leadership leadership, long endOffset, int remainingMs, CompletableFuture<Void> result) {
+    private void pollCommittedOffset(
+            Leadership leadership, long endOffset, int remainingMs, CompletableFuture<Void> result) {
         PartitionId partitionId = leadership.partitionId();
-        if (endOffset <= Math.max(getImage().getCommittedLog(partitionId).endOffset(), getImage().findStoredEndOffset(partitionId))) {
+        if (endOffset
+                <= Math.max(
+                        getImage().getCommittedLog(partitionId).endOffset(),
+                        getImage().findStoredEndOffset(partitionId))) {
             result.complete(null);
         } else if (remainingMs <= 0) {
             result.completeExceptionally(new RequestException(
                     Errors.REQUEST_TIMED_OUT,
-                    "The metadata lacks highWatermark=%d of %s after timeoutMs=%d".formatted(endOffset, leadership, TIMEOUT_MS)));
+                    "The metadata lacks highWatermark=%d of %s after timeoutMs=%d"
+                            .formatted(endOffset, leadership, TIMEOUT_MS)));
         } else if (!result.isDone()) {
             getEventLoop()
                     .schedule(

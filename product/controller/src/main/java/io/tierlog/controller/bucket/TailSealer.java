@@ -225,10 +225,12 @@ final class TailSealer {
     private void recordSeal(long streamId, Sealing sealing, StreamEnd end, List<TailExtent> extents) {
         ObjectStore.ObjectSummary object = end.lastObject();
         long objectEndSequence = object == null ? 0 : TailKey.parseSequence(object.key()) + 1;
-        host.proposeDecision(entry -> entry.getTailDecisions().recordSeal(streamId, end.sequence(), extents, objectEndSequence), () -> {
-            extents.forEach(this::reportReplacedRecords);
-            startAttempt(streamId, sealing);
-        });
+        host.proposeDecision(
+                entry -> entry.getTailDecisions().recordSeal(streamId, end.sequence(), extents, objectEndSequence),
+                () -> {
+                    extents.forEach(this::reportReplacedRecords);
+                    startAttempt(streamId, sealing);
+                });
     }
 
     /** An election that did not wait for this seal may have chosen a rolled-back log. */

@@ -67,7 +67,9 @@ final class MarkerDelivery {
     /** Completes when {@code participant} may apply {@code decision}. */
     CompletableFuture<Void> awaitDurability(TransactionalId.Decision decision, PartitionId participant) {
         CompletableFuture<Void> commit = log.awaitCommit(requiresUpload(decision));
-        return proceedsWithoutUpload(decision, participant) ? commit.exceptionallyCompose(_ -> log.awaitCommit(false)) : commit;
+        return proceedsWithoutUpload(decision, participant)
+                ? commit.exceptionallyCompose(_ -> log.awaitCommit(false))
+                : commit;
     }
 
     /**

@@ -141,7 +141,9 @@ public final class TransactionCoordinator {
             id.connection.setConnection(connectionNanos);
             ProducerIdentity producer = obtainUsableProducer(id);
             return awaitMarkers(
-                    id, () -> listBlockingDecisions(id).isEmpty(), () -> log.awaitWitness().thenApply(_ -> producer));
+                    id,
+                    () -> listBlockingDecisions(id).isEmpty(),
+                    () -> log.awaitWitness().thenApply(_ -> producer));
         });
     }
 

@@ -68,8 +68,11 @@ final class DiscardDecisions {
                 }
             }
             if (!request.validateOnly() && keptExtents.size() < stream.extents().size()) {
-                records.add(new MetadataRecord.TailStreamChanged(
-                        stream.withSeal(stream.endSequence(), List.copyOf(keptExtents), stream.lacksLastObject(), stream.statusTimeMs())));
+                records.add(new MetadataRecord.TailStreamChanged(stream.withSeal(
+                        stream.endSequence(),
+                        List.copyOf(keptExtents),
+                        stream.lacksLastObject(),
+                        stream.statusTimeMs())));
             }
         }
         for (OffsetRange range : ranges) {

@@ -108,8 +108,11 @@ public final class TailDecisions {
             List<TailExtent> requiredExtents = extents.stream()
                     .filter(extent -> !extent.isRedundant(image))
                     .toList();
-            entry.addRecord(new MetadataRecord.TailStreamChanged(
-                    stream.withSeal(sequence, requiredExtents, Math.max(objectEndSequence, stream.trimSequence()) < sequence, image.clusterTimeMs())));
+            entry.addRecord(new MetadataRecord.TailStreamChanged(stream.withSeal(
+                    sequence,
+                    requiredExtents,
+                    Math.max(objectEndSequence, stream.trimSequence()) < sequence,
+                    image.clusterTimeMs())));
         }
     }
 
@@ -172,7 +175,8 @@ public final class TailDecisions {
                 MetadataPosition.NONE.index(),
                 TailStream.UNSEALED,
                 List.of(),
-                false, false);
+                false,
+                false);
         entry.addRecord(new MetadataRecord.TailStreamChanged(stream));
         return stream;
     }

@@ -71,7 +71,7 @@ public final class LogState implements ShardProducers.TableOwner {
             }
         }
         if (version > 1) {
-            state.transactions.readFrom(input);
+            state.transactions.readFrom(input, state.endOffset);
         }
         state.precedingMaxTimestamp = version > 2 ? input.readLong() : getTimestampBound(state.getStartOffset());
         state.producers = ProducerCodec.readTable(input, version);

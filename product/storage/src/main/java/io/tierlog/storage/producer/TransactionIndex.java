@@ -50,6 +50,8 @@ public final class TransactionIndex implements LogTransactions {
     /** At least the offset count of every transaction in {@link #retained}, which ends a search of it. */
     private long maxOffsetCount;
 
+    private long markerEndOffset;
+
     private TransactionBudget budget = new TransactionBudget(Long.MAX_VALUE);
     private int chargedEntryCount;
 
@@ -105,6 +107,11 @@ public final class TransactionIndex implements LogTransactions {
     }
 
     @Override
+    public long getMarkerEndOffset() {
+        return markerEndOffset;
+    }
+
+    @Override
     public int getEntryCount() {
         return unstableOffsets.size() + retained.size();
     }
@@ -138,6 +145,7 @@ public final class TransactionIndex implements LogTransactions {
         long producerId = RecordBatches.getProducerId(batch, index);
         long offset = RecordBatches.getBaseOffset(batch, index);
         if (RecordBatches.isControlBatch(batch, index)) {
+            markerEndOffset = offset + 1;
             OpenTransaction transaction = openByProducerId.remove(producerId);
             if (transaction != null) {
                 releaseCommittedMarkers();
@@ -193,8 +201,9 @@ public final class TransactionIndex implements LogTransactions {
         OpenTransaction.writeList(output, listOpenTransactions(Long.MAX_VALUE));
     }
 
-    /** Fills an empty index. */
-    public void readFrom(ByteBuf input) throws CorruptDataException {
+    /** Fills the empty index of a log that ends at {@code endOffset}. */
+    public void readFrom(ByteBuf input, long endOffset) throws CorruptDataException {
+        markerEndOffset = endOffset;
         for (int count = Decoder.readCount(input, "completionCount", COMPLETION_BYTES); count > 0; count--) {
             uncommitted.add(new Completion(
                     OpenTransaction.readFrom(input), input.readLong(), input.readBoolean(), input.readBoolean()));

@@ -114,13 +114,20 @@ final class SegmentUploader {
                 }
                 return;
             }
-            // A recovery keeps an object above a hole, and aborts the transactions whose markers are in that hole.
-            if (replica.getTopic().config().remoteAckEnabled()
-                    && offset > Math.max(replica.getRemoteLog().endOffset(), replica.getImage().findStoredEndOffset(replica.getPartitionId()))) {
+            if (mayFollowMissingMarker(offset)) {
                 return;
             }
             window.add(new PendingSegment(segment, client.createBackoff()));
         }
+    }
+
+    /** A recovery keeps an object above a hole, and aborts the transactions whose markers are in that hole. */
+    private boolean mayFollowMissingMarker(long offset) {
+        return replica.getTopic().config().remoteAckEnabled()
+                && Math.min(offset, replica.getLog().getTransactions().getMarkerEndOffset())
+                        > Math.max(
+                                replica.getRemoteLog().endOffset(),
+                                replica.getImage().findStoredEndOffset(replica.getPartitionId()));
     }
 
     /**

@@ -1,16 +1,16 @@
 package io.tierlog.simulation.knownissues;
 
-import io.tierlog.simulatedio.StoreFault;
-import java.util.ArrayList;
-import io.tierlog.objectformat.ObjectKeys;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tierlog.common.PartitionId;
 import io.tierlog.metadata.rpc.ControllerRequest;
+import io.tierlog.objectformat.ObjectKeys;
+import io.tierlog.simulatedio.StoreFault;
 import io.tierlog.simulation.client.ScriptedTransactions;
 import io.tierlog.simulation.client.TransactionHistory.Transaction;
 import io.tierlog.simulation.client.TransactionalClient;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -320,13 +320,15 @@ class TransactionIssuesTest extends KnownIssueFixture {
 
     @Test
     void keepsACommitWhoseMarkerPrecedesAnUploadedSegment() {
-        PartitionId orders = createTopic("orders", List.of(4), Map.of("remote.ack.enable", "true", "segment.ms", "500"));
+        PartitionId orders =
+                createTopic("orders", List.of(4), Map.of("remote.ack.enable", "true", "segment.ms", "500"));
         producer = transactions.startProducer(true, SHORT_TIMEOUT);
         Transaction transaction = writeTransaction(orders);
         cluster.flushPartition(orders, false);
         refuseStoreCalls(call -> {
             ObjectKeys.ParsedKey key = ObjectKeys.parseKey(call.key());
-            return call.nodeName().equals(getNode(4).getName()) && (key == null || key.upload().startOffset() == 1);
+            return call.nodeName().equals(getNode(4).getName())
+                    && (key == null || key.upload().startOffset() == 1);
         });
         assertThat(commitTransaction(transaction)).isTrue();
         runForSeconds(2);
