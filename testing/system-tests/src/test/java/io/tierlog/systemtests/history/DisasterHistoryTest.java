@@ -15,7 +15,6 @@ class DisasterHistoryTest extends HistoryFixture {
     @Test
     @Timeout(value = 20, unit = TimeUnit.MINUTES)
     void givesUpOnlyRecordsWithoutACopy() throws Exception {
-        cluster.useLocalAcknowledgements();
         CheckReport report = checkHistory(EnumSet.of(
                 FaultKind.UNMOUNT_ALL_DISKS,
                 FaultKind.INACCESSIBLE_CHECKPOINTS,

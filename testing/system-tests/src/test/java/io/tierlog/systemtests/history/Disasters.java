@@ -46,10 +46,11 @@ final class Disasters {
     private final Set<ReportedGap> reportedGaps = new HashSet<>();
     private boolean hasRemoteAcknowledgements;
 
-    Disasters(TestCluster cluster, FaultTarget target, HistoryRecorder recorder) {
+    Disasters(TestCluster cluster, FaultTarget target, HistoryRecorder recorder, boolean remoteAckOnly) {
         this.cluster = cluster;
         this.target = target;
         this.recorder = recorder;
+        hasRemoteAcknowledgements = remoteAckOnly;
     }
 
     /** Starts the brokers with empty directories, and then with their intact disks. Nothing may be lost. */

@@ -19,6 +19,7 @@ import io.tierlog.systemtests.history.recorder.RecorderConfig;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.time.Duration;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -39,9 +40,27 @@ abstract class HistoryFixture {
     @RegisterExtension
     final TestCluster cluster = new TestCluster();
 
+    private boolean remoteAckOnly = true;
+
+    /** Switches the cluster's default of {@code remote.ack.enable} off, after which a gap can excuse a loss. */
+    void useLocalAcknowledgements() {
+        cluster.useLocalAcknowledgements();
+        remoteAckOnly = false;
+    }
+
     /** Records and checks a history under {@code defaultKinds}, and returns the report, which has no violation. */
     CheckReport checkHistory(Collection<FaultKind> defaultKinds) throws Exception {
+        return checkHistory(defaultKinds, Duration.ZERO);
+    }
+
+    /** Runs the load for {@code warmUpDuration} before the first fault. */
+    CheckReport checkHistory(Collection<FaultKind> defaultKinds, Duration warmUpDuration) throws Exception {
         long seed = Long.getLong("history.seed", 1);
+        List<FaultKind> kinds = selectKinds(defaultKinds);
+        // These faults need writes that the bucket lacks.
+        if (kinds.contains(FaultKind.RESTORE_AFTER_REASSIGNMENT) || kinds.contains(FaultKind.EXPORT_FROM_LATE_DISK)) {
+            useLocalAcknowledgements();
+        }
         cluster.setBrokerCount(4).setReaderCount(2);
         Map<String, String> clientProperties = new HashMap<>();
         Map<String, String> unauthorizedProperties = null;
@@ -72,8 +91,12 @@ abstract class HistoryFixture {
                 seed);
         RandomFaults faults;
         try (HistoryRecorder recorder = HistoryRecorder.startRecording(config, file)) {
-            faults = new RandomFaults(cluster, recorder, seed);
-            faults.injectFaults(selectKinds(defaultKinds), Integer.getInteger("history.rounds", 1));
+            if (remoteAckOnly) {
+                recorder.writeEvent(new Event.RemoteAckOnly());
+            }
+            Thread.sleep(warmUpDuration);
+            faults = new RandomFaults(cluster, recorder, seed, remoteAckOnly);
+            faults.injectFaults(kinds, Integer.getInteger("history.rounds", 1));
             cluster.getStoreFaults().setRules();
             recorder.finishRecording();
         }

@@ -15,7 +15,7 @@ class LostSiteHistoryTest extends HistoryFixture {
     @Test
     @Timeout(value = 20, unit = TimeUnit.MINUTES)
     void restoresEverythingUpToTheRecoveryPoint() throws Exception {
-        cluster.useLocalAcknowledgements();
+        useLocalAcknowledgements();
         CheckReport report = checkHistory(EnumSet.of(FaultKind.PAUSE_BROKER, FaultKind.ERASE_ALL_NODES));
         assertThat(report.getCounter(HistoryChecker.GAPS)).isPositive();
         assertThat(report.getCounter(HistoryChecker.TAIL_SECTIONS)).isPositive();

@@ -80,11 +80,11 @@ final class RandomFaults {
     private final Disasters disasters;
     private final Random random;
 
-    RandomFaults(TestCluster cluster, HistoryRecorder recorder, long seed) {
+    RandomFaults(TestCluster cluster, HistoryRecorder recorder, long seed, boolean remoteAckOnly) {
         this.cluster = cluster;
         this.recorder = recorder;
         target = new FaultTarget(cluster, recorder::getTimeNanos);
-        disasters = new Disasters(cluster, target, recorder);
+        disasters = new Disasters(cluster, target, recorder, remoteAckOnly);
         random = new Random(seed);
     }
 

@@ -15,7 +15,7 @@ class TailHistoryTest extends HistoryFixture {
     @Test
     @Timeout(value = 20, unit = TimeUnit.MINUTES)
     void keepsTheRecoveryPointAndEveryRemoteAcknowledgement() throws Exception {
-        cluster.useLocalAcknowledgements();
+        useLocalAcknowledgements();
         CheckReport report =
                 checkHistory(EnumSet.of(FaultKind.ERASE_ALL_DISKS, FaultKind.ERASE_ALL_DISKS_UNDER_STORE_ERRORS));
         assertThat(report.getCounter(HistoryChecker.GAPS)).isPositive();

@@ -74,6 +74,10 @@ final class CommitCheck {
                 applications.merge(commit.endNanos(), commit.startNanos(), Math::max);
             }
         }
+        LowerBound durableStartNanos = new LowerBound();
+        if (index.remoteAckOnly) {
+            applications.forEach(durableStartNanos::addObservation);
+        }
         for (CommitFetch fetch : fetches) {
             Commit commit = commitsById.get(fetch.commitId());
             if (commit != null) {
@@ -91,10 +95,11 @@ final class CommitCheck {
             long overwriteNanos = appliedStartNanos.getValueBefore(fetch.startNanos());
             if (!wasSent) {
                 reportFetch(ViolationKind.UNSENT_COMMIT, fetch, commit);
-            } else if (getLatestEffectNanos(commit) < overwriteNanos
-                    && index.commitLossTimesNanos
-                            .subSet(overwriteNanos, Math.max(overwriteNanos, fetch.endNanos()))
-                            .isEmpty()) {
+            } else if (getLatestEffectNanos(commit) < durableStartNanos.getValueBefore(fetch.startNanos())
+                    || (getLatestEffectNanos(commit) < overwriteNanos
+                            && index.commitLossTimesNanos
+                                    .subSet(overwriteNanos, Math.max(overwriteNanos, fetch.endNanos()))
+                                    .isEmpty())) {
                 reportFetch(ViolationKind.LOST_COMMIT, fetch, commit);
             }
         }

@@ -53,7 +53,7 @@ final class EntityCheck {
 
     private boolean mayBeLost(EntityChange change) {
         return change.kind() == Event.EntityKind.GROUP_OFFSET
-                ? index.commitLossTimesNanos.higher(change.startNanos()) != null
+                ? !index.remoteAckOnly && index.commitLossTimesNanos.higher(change.startNanos()) != null
                 : lastRestoreNanos > change.startNanos();
     }
 }

@@ -42,6 +42,7 @@ final class HistoryIndex {
     long loadEndNanos;
     long finalReadStartNanos;
     boolean complete;
+    boolean remoteAckOnly;
 
     void addEvent(Event event) {
         switch (event) {
@@ -61,6 +62,7 @@ final class HistoryIndex {
             case Event.HealthyKill kill -> healthyKillTimesNanos.add(kill.timeNanos());
             case Event.RemoteAckStart start ->
                 partitions.get(start.partition()).remoteAckStartNanos = start.timeNanos();
+            case Event.RemoteAckOnly _ -> remoteAckOnly = true;
             case Event.StoredRecords stored ->
                 partitions.get(stored.partition()).storedRecords.add(stored);
             case Event.Gap gap
@@ -109,18 +111,21 @@ final class HistoryIndex {
         return recordId >= 0 && recordId < sends.size() ? sends.get(recordId) : null;
     }
 
-    /** Returns whether the cluster has reported a {@link Event.Gap}. */
+    /** Returns whether the cluster has reported a {@link Event.Gap} that may hold acknowledged records. */
     boolean hasLostTail() {
-        return !commitLossTimesNanos.isEmpty() || partitions.stream().anyMatch(partition -> !partition.gaps.isEmpty());
+        return !remoteAckOnly
+                && (!commitLossTimesNanos.isEmpty()
+                        || partitions.stream().anyMatch(partition -> !partition.gaps.isEmpty()));
     }
 
-    /** Returns whether a gap overlaps {@code [firstOffset, lastOffset]}. */
+    /** Returns whether a gap that may hold acknowledged records overlaps {@code [firstOffset, lastOffset]}. */
     boolean hasGap(Event.Workload workload, int partition, long firstOffset, long lastOffset) {
-        return workloadGaps.stream()
-                .anyMatch(gap -> gap.workload() == workload
-                        && gap.partition() == partition
-                        && gap.startOffset() <= lastOffset
-                        && firstOffset < gap.endOffset());
+        return !remoteAckOnly
+                && workloadGaps.stream()
+                        .anyMatch(gap -> gap.workload() == workload
+                                && gap.partition() == partition
+                                && gap.startOffset() <= lastOffset
+                                && firstOffset < gap.endOffset());
     }
 
     /** Returns the time of the last disk loss before {@code timeNanos}, or 0. */

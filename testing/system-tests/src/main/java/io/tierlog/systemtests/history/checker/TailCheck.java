@@ -44,6 +44,14 @@ final class TailCheck {
         long lossNanos = index.findDiskLossBefore(gap.timeNanos());
         Long killNanos = index.healthyKillTimesNanos.floor(lossNanos);
         boolean wasStoreHealthy = killNanos != null && killNanos > index.findDiskLossBefore(lossNanos);
+        long visibleEndOffset = partition.committedEnd.getValueBefore(lossNanos);
+        if (index.remoteAckOnly && visibleEndOffset > gap.startOffset()) {
+            report.addViolation(
+                    ViolationKind.EARLY_ACKNOWLEDGEMENT,
+                    gap.timeNanos(),
+                    "%s has remote.ack.enable, but clients saw endOffset=%d before %s"
+                            .formatted(partition.partition, visibleEndOffset, gap));
+        }
         for (long offset = gap.startOffset(); offset < gap.endOffset(); offset++) {
             Send send = partition.findRecord(offset);
             // A reader may have seen an unacknowledged attempt here, whose retry was acknowledged after the recovery.
@@ -66,7 +74,7 @@ final class TailCheck {
     }
 
     private boolean isAcknowledgedRemotely(Send send) {
-        return index.isDurable(send) && send.startNanos() > partition.remoteAckStartNanos;
+        return index.isDurable(send) && (index.remoteAckOnly || send.startNanos() > partition.remoteAckStartNanos);
     }
 
     private void checkContiguity(long lossNanos, List<Event.StoredTail> sections) {

@@ -80,6 +80,9 @@ public sealed interface Event {
     /** Every broker has applied {@code remote.ack.enable=true} to the partition. */
     record RemoteAckStart(int partition, long timeNanos) implements Event {}
 
+    /** Every topic has {@code remote.ack.enable=true} throughout the history, so no gap excuses the loss of anything acknowledged or read. */
+    record RemoteAckOnly() implements Event {}
+
     /** Records at consecutive offsets on one disk. */
     record StoredRecords(int partition, long timeNanos, long firstOffset, int[] recordIds) implements Event {}
 

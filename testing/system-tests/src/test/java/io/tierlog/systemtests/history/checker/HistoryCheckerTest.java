@@ -483,6 +483,27 @@ class HistoryCheckerTest {
     }
 
     @Test
+    void detectsLossOnTheDefault() throws IOException {
+        events.add(new Event.RemoteAckOnly());
+        addDiskLoss(2);
+        assertViolationsAfterGap(ViolationKind.EARLY_ACKNOWLEDGEMENT);
+    }
+
+    @Test
+    void detectsLostCommitOnTheDefault() throws IOException {
+        events.add(new Event.RemoteAckOnly());
+        addCommit(1, null);
+        addCommit(2, TIMEOUT);
+        addCommitFetch(2);
+        addDiskLoss(3);
+        events.add(new Event.Gap(NONE, advanceTime(), 5, GAP_END_OFFSET));
+        addCommitFetch(1);
+        assertViolations();
+        addCommitFetch(NONE);
+        assertViolations(LOST_COMMIT);
+    }
+
+    @Test
     void acceptsLossWithinTheRecoveryPoint() throws IOException {
         events.add(new Event.HealthyKill(advanceTime()));
         addDiskLoss(2);
