@@ -4,6 +4,7 @@ import io.tierlog.common.LogPosition;
 import io.tierlog.metadata.RemoteLog;
 import io.tierlog.storage.LocalLog;
 import io.tierlog.storage.LocalSegment;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.OptionalLong;
 import java.util.function.LongConsumer;
@@ -15,6 +16,8 @@ import org.jspecify.annotations.Nullable;
 public final class TailCursor {
     /** Further commits join the last mark, which overstates their age. */
     private static final int MAX_MARK_COUNT = 32;
+
+    private static final long SEGMENT_TIMEOUT_NANOS = Duration.ofSeconds(3).toNanos();
 
     /** The records below {@code endOffset} that no earlier mark has were committed at or after {@code commitNanos}. */
     private record CommitMark(long endOffset, long commitNanos) {}
@@ -37,6 +40,9 @@ public final class TailCursor {
 
     /** The round of {@link SnapshotConfirmations} after which a restore finds the stored records. */
     private long requiredRound;
+
+    /** Since when a large backlog has been left to the segment uploads without a commit of a segment. */
+    private OptionalLong segmentWaitStartNanos = OptionalLong.empty();
 
     private boolean hasUnmarkedCommit;
     private long unmarkedCommitNanos;
@@ -94,6 +100,9 @@ public final class TailCursor {
         }
         if (isRemoteAckEnabled) {
             shard.getUploader().getWriteCheck().requirePass();
+        }
+        if (newRemoteLog.endOffset() != remoteLog.endOffset()) {
+            segmentWaitStartNanos = OptionalLong.empty();
         }
         remoteLog = newRemoteLog;
         remoteAckEnabled = isRemoteAckEnabled;
@@ -162,6 +171,18 @@ public final class TailCursor {
     /** Collects the unconfirmed records again, for another stream. */
     void rewindCollection() {
         collectedEndOffset = storedEndOffset;
+    }
+
+    /**
+     * Returns whether a large backlog is left to the segment uploads. They need the controllers, so a broker with remote
+     * acknowledgements waits for each only for {@link #SEGMENT_TIMEOUT_NANOS}.
+     */
+    boolean awaitsSegmentUploads(long nowNanos) {
+        if (segmentWaitStartNanos.isEmpty()) {
+            segmentWaitStartNanos = OptionalLong.of(nowNanos);
+        }
+        return !shard.getUploader().getWriteCheck().isRequired()
+                || nowNanos - segmentWaitStartNanos.getAsLong() < SEGMENT_TIMEOUT_NANOS;
     }
 
     /** Makes the segment uploads take all committed records. */

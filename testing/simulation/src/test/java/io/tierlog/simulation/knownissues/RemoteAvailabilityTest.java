@@ -61,6 +61,20 @@ class RemoteAvailabilityTest extends KnownIssueFixture {
         assertThat(tryProduceBatch(orders, createBatch("second"))).contains(1L);
     }
 
+    /** The backlog exceeds the tail cache and two tail objects. */
+    @Test
+    void keepsWritingWithoutAQuorumAfterABurstThatTheStoreCouldNotTake() {
+        cluster.getControllers().getNodes().forEach(SimulatedNode::crash);
+        store.setOutage(true);
+        for (int index = 0; index < 200; index++) {
+            simulation.await(sendBatch(cluster.connectToLeader(orders), orders, createBatch("x".repeat(1000)), false));
+        }
+        store.clearFaults();
+
+        assertThat(tryProduceBatch(orders, createBatch("last"))).isPresent();
+        assertThat(consumeValues(orders)).containsValue("last").hasSizeGreaterThan(201);
+    }
+
     @Test
     void acknowledgesWithinTwoSecondsAfterTheLeaderIsKilledWhileASnapshotIsDue() {
         killBrokers(List.of(4));
