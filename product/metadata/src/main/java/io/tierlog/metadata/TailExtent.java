@@ -1,8 +1,10 @@
 package io.tierlog.metadata;
 
 import io.tierlog.common.LogPosition;
+import io.tierlog.common.OffsetRange;
 import io.tierlog.common.PartitionId;
 import java.util.List;
+import java.util.Optional;
 
 /** Contiguous committed records of one partition in tail objects; {@code end} has the epoch of the last record. */
 public record TailExtent(PartitionId partitionId, long startOffset, LogPosition end) {
@@ -17,8 +19,33 @@ public record TailExtent(PartitionId partitionId, long startOffset, LogPosition 
     }
 
     public boolean overlapsLostRange(RemoteLog log) {
-        return log.listLostRanges().stream()
-                .anyMatch(gap -> gap.startOffset() < end.endOffset() && startOffset < gap.endOffset());
+        return log.listLostRanges().stream().anyMatch(this::overlaps);
+    }
+
+    /**
+     * Returns the records above every lost range that this extent overlaps, if there are any. It is for an extent whose overlaps are
+     * all discarded objects, as in an unsealed stream: a recovery seals the streams before it records a gap.
+     */
+    public Optional<TailExtent> skipDiscardedRecords(MetadataImage image) {
+        Partition partition = image.getPartition(partitionId);
+        long newStartOffset = partition == null
+                ? startOffset
+                : partition.remoteLog().listLostRanges().stream()
+                        .filter(this::overlaps)
+                        .mapToLong(OffsetRange::endOffset)
+                        .reduce(startOffset, Math::max);
+        return newStartOffset < end.endOffset()
+                ? Optional.of(new TailExtent(partitionId, newStartOffset, end))
+                : Optional.empty();
+    }
+
+    /** Like {@link #isRedundant}, for an extent of an unsealed stream. */
+    public boolean isRedundantBeforeSeal(MetadataImage image) {
+        return skipDiscardedRecords(image).filter(extent -> !extent.isRedundant(image)).isEmpty();
+    }
+
+    private boolean overlaps(OffsetRange range) {
+        return range.startOffset() < end.endOffset() && startOffset < range.endOffset();
     }
 
     /** Returns the exclusive offset up to which {@code extents}, in the order of their start offsets, have no hole from {@code startOffset} on. */

@@ -3,6 +3,7 @@ package io.tierlog.metadata.decision;
 import io.tierlog.common.OffsetRange;
 import io.tierlog.common.PartitionId;
 import io.tierlog.common.RequestException;
+import io.tierlog.metadata.MetadataImage;
 import io.tierlog.metadata.MetadataRecord;
 import io.tierlog.metadata.Partition;
 import io.tierlog.metadata.RemoteLog;
@@ -11,6 +12,7 @@ import io.tierlog.metadata.TailStream;
 import io.tierlog.metadata.rpc.ControllerRequest;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.apache.kafka.common.protocol.Errors;
 
 /** The requests of {@code partition discard}, with which an operator gives up records that the cluster would wait for or keep. */
@@ -39,12 +41,29 @@ final class DiscardDecisions {
         HoldDecisions.requireNoHoldBelow(
                 entry.requireTopic(partitionId.topicId()), partitionId.index(), offsets.endOffset());
         entry.addRecord(new MetadataRecord.ObjectDiscarded(partitionId, offsets));
+        removeFromSealedExtents(partitionId, log);
         Partition partition = entry.requirePartition(partitionId);
         if (partition.state().hasWritableLeader()) {
             // A new leader epoch restarts whatever waits for the object, such as the load of a coordinator.
             PartitionChange change = new PartitionChange(partitionId, partition);
             change.electLeader(partition.state().leaderId());
             elections.completeChange(change);
+        }
+    }
+
+    /** Otherwise the new gap would keep these streams, like that of a recovery which has skipped their records. */
+    private void removeFromSealedExtents(PartitionId partitionId, RemoteLog previousLog) {
+        MetadataImage image = entry.getImage();
+        for (TailStream stream : image.tail().streams().values()) {
+            List<TailExtent> extents = stream.extents().stream()
+                    .flatMap(extent -> extent.partitionId().equals(partitionId) && !extent.overlapsLostRange(previousLog)
+                            ? extent.skipDiscardedRecords(image).stream()
+                            : Stream.of(extent))
+                    .toList();
+            if (stream.trimSequence() < stream.endSequence() && !extents.equals(stream.extents())) {
+                entry.addRecord(new MetadataRecord.TailStreamChanged(
+                        stream.withSeal(stream.endSequence(), extents, stream.lacksLastObject(), stream.statusTimeMs())));
+            }
         }
     }
 

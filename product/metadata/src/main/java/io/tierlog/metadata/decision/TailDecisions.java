@@ -106,6 +106,7 @@ public final class TailDecisions {
         TailStream stream = image.tail().getStream(streamId);
         if (stream != null && !stream.hasSeal() && sequence >= stream.trimSequence()) {
             List<TailExtent> requiredExtents = extents.stream()
+                    .flatMap(extent -> extent.skipDiscardedRecords(image).stream())
                     .filter(extent -> !extent.isRedundant(image))
                     .toList();
             entry.addRecord(new MetadataRecord.TailStreamChanged(stream.withSeal(

@@ -44,7 +44,7 @@ final class StreamContents {
     List<TailExtent> addObject(List<TailBlock> blocks, MetadataImage image) {
         extentsByPartition
                 .values()
-                .removeIf(extents -> extents.removeIf(extent -> extent.isRedundant(image)) && extents.isEmpty());
+                .removeIf(extents -> extents.removeIf(extent -> extent.isRedundantBeforeSeal(image)) && extents.isEmpty());
         for (TailBlock block : blocks) {
             List<TailExtent> extents = extentsByPartition.computeIfAbsent(block.partitionId(), _ -> new ArrayList<>());
             TailExtent last = extents.isEmpty() ? null : extents.getLast();
@@ -87,6 +87,6 @@ final class StreamContents {
     }
 
     private static boolean isRedundant(Checkpoint checkpoint, MetadataImage image) {
-        return checkpoint.extents().stream().allMatch(extent -> extent.isRedundant(image));
+        return checkpoint.extents().stream().allMatch(extent -> extent.isRedundantBeforeSeal(image));
     }
 }

@@ -7,6 +7,7 @@ import io.tierlog.common.PartitionId;
 import io.tierlog.metadata.Hold;
 import io.tierlog.metadata.rpc.ControllerRequest;
 import io.tierlog.objectformat.ObjectKeys;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -50,6 +51,40 @@ class DiscardedObjectTest extends KnownIssueFixture {
         assertThat(getRemoteLog(orders).gaps()).containsExactly(lostOffsets);
         runForSeconds(30);
         assertThat(getRemoteLog(orders).damagedRanges()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void keepsNoTailObjectForADiscardedSegment(boolean sealsBeforeTheDiscard) {
+        PartitionId orders = createTopic("orders", FIRST_BROKERS, REMOTE_ACK);
+        produceValue(orders, "discarded");
+        // The stream's extent continues only if the next record is in a tail object before the first segment is committed.
+        refuseStoreCalls(call -> call.key().endsWith(".segment"));
+        cluster.connectToLeader(orders).callBroker(service -> service.flushPartition(orders, false, 1_000), Duration.ofSeconds(2));
+        runForSeconds(2);
+        produceValue(orders, "kept");
+        store.clearFaults();
+        simulation.runUntil(() -> getRemoteLog(orders).endOffset() == 1);
+        refuseStoreCalls(call -> call.key().endsWith(".segment"));
+        List<String> keys = store.getBucket().getKeys().stream()
+                .filter(key -> key.startsWith("tail/") && store.getBucket().findObject(key).length > 0)
+                .toList();
+        assertThat(keys).hasSize(2);
+        if (sealsBeforeTheDiscard) {
+            killBrokers(List.of(1));
+            simulation.runUntil(() -> !cluster.getImage().tail().listSealedExtents(orders).isEmpty());
+        }
+
+        OffsetRange lostOffsets = new OffsetRange(0, 1);
+        sendToController(new ControllerRequest.ReportObjectCheck(orders, lostOffsets, true));
+        sendToController(new ControllerRequest.DiscardObject(orders, lostOffsets));
+        killBrokers(List.of(1));
+        runForSeconds(5);
+        store.clearFaults();
+        cluster.flushPartition(orders, false);
+        runForSeconds(60);
+
+        assertThat(store.getBucket().getKeys()).doesNotContainAnyElementsOf(keys);
     }
 
     @Test
