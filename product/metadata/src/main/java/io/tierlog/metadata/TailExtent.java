@@ -41,7 +41,9 @@ public record TailExtent(PartitionId partitionId, long startOffset, LogPosition 
 
     /** Like {@link #isRedundant}, for an extent of an unsealed stream. */
     public boolean isRedundantBeforeSeal(MetadataImage image) {
-        return skipDiscardedRecords(image).filter(extent -> !extent.isRedundant(image)).isEmpty();
+        return skipDiscardedRecords(image)
+                .filter(extent -> !extent.isRedundant(image))
+                .isEmpty();
     }
 
     private boolean overlaps(OffsetRange range) {

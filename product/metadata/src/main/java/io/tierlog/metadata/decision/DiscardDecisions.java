@@ -56,13 +56,14 @@ final class DiscardDecisions {
         MetadataImage image = entry.getImage();
         for (TailStream stream : image.tail().streams().values()) {
             List<TailExtent> extents = stream.extents().stream()
-                    .flatMap(extent -> extent.partitionId().equals(partitionId) && !extent.overlapsLostRange(previousLog)
-                            ? extent.skipDiscardedRecords(image).stream()
-                            : Stream.of(extent))
+                    .flatMap(
+                            extent -> extent.partitionId().equals(partitionId) && !extent.overlapsLostRange(previousLog)
+                                    ? extent.skipDiscardedRecords(image).stream()
+                                    : Stream.of(extent))
                     .toList();
             if (stream.trimSequence() < stream.endSequence() && !extents.equals(stream.extents())) {
-                entry.addRecord(new MetadataRecord.TailStreamChanged(
-                        stream.withSeal(stream.endSequence(), extents, stream.lacksLastObject(), stream.statusTimeMs())));
+                entry.addRecord(new MetadataRecord.TailStreamChanged(stream.withSeal(
+                        stream.endSequence(), extents, stream.lacksLastObject(), stream.statusTimeMs())));
             }
         }
     }

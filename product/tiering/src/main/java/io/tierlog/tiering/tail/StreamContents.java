@@ -44,7 +44,8 @@ final class StreamContents {
     List<TailExtent> addObject(List<TailBlock> blocks, MetadataImage image) {
         extentsByPartition
                 .values()
-                .removeIf(extents -> extents.removeIf(extent -> extent.isRedundantBeforeSeal(image)) && extents.isEmpty());
+                .removeIf(extents ->
+                        extents.removeIf(extent -> extent.isRedundantBeforeSeal(image)) && extents.isEmpty());
         for (TailBlock block : blocks) {
             List<TailExtent> extents = extentsByPartition.computeIfAbsent(block.partitionId(), _ -> new ArrayList<>());
             TailExtent last = extents.isEmpty() ? null : extents.getLast();

@@ -116,7 +116,8 @@ final class TailCollection {
         }
         long backlogBytes = SegmentSizes.estimateBytesFrom(log, offset)
                 - SegmentSizes.estimateBytesFrom(log, log.getHighWatermark());
-        if (backlogBytes > 2 * resources.objectBytes() && cursor.awaitsSegmentUploads(resources.clock().getMonotonicNanos())) {
+        if (backlogBytes > 2 * resources.objectBytes()
+                && cursor.awaitsSegmentUploads(resources.clock().getMonotonicNanos())) {
             // The segment uploads take such a backlog once and in parallel, and the cursor follows the remote end
             // offset.
             cursor.closeSegment();

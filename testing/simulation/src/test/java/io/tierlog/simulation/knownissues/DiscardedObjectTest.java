@@ -58,9 +58,11 @@ class DiscardedObjectTest extends KnownIssueFixture {
     void keepsNoTailObjectForADiscardedSegment(boolean sealsBeforeTheDiscard) {
         PartitionId orders = createTopic("orders", FIRST_BROKERS, REMOTE_ACK);
         produceValue(orders, "discarded");
-        // The stream's extent continues only if the next record is in a tail object before the first segment is committed.
+        // The stream's extent continues only if the next record is in a tail object before the first segment is
+        // committed.
         refuseStoreCalls(call -> call.key().endsWith(".segment"));
-        cluster.connectToLeader(orders).callBroker(service -> service.flushPartition(orders, false, 1_000), Duration.ofSeconds(2));
+        cluster.connectToLeader(orders)
+                .callBroker(service -> service.flushPartition(orders, false, 1_000), Duration.ofSeconds(2));
         runForSeconds(2);
         produceValue(orders, "kept");
         store.clearFaults();
@@ -72,7 +74,8 @@ class DiscardedObjectTest extends KnownIssueFixture {
         assertThat(keys).hasSize(2);
         if (sealsBeforeTheDiscard) {
             killBrokers(List.of(1));
-            simulation.runUntil(() -> !cluster.getImage().tail().listSealedExtents(orders).isEmpty());
+            simulation.runUntil(
+                    () -> !cluster.getImage().tail().listSealedExtents(orders).isEmpty());
         }
 
         OffsetRange lostOffsets = new OffsetRange(0, 1);

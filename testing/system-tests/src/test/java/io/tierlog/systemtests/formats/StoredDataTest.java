@@ -28,7 +28,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 /** This release reads the data of every release. If a format change fails this test, keep the old format readable. */
 class StoredDataTest {
     @RegisterExtension
-    final TestCluster cluster = new TestCluster().useLocalAcknowledgements();
+    final TestCluster cluster = new TestCluster();
 
     static List<String> listArchives() {
         return FormatFixture.listArchives();

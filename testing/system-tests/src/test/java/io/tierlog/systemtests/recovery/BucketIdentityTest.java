@@ -20,7 +20,7 @@ class BucketIdentityTest {
     private static final String OTHER_BUCKET = "other";
 
     @RegisterExtension
-    final TestCluster cluster = new TestCluster().useLocalAcknowledgements().setControllerCount(1);
+    final TestCluster cluster = new TestCluster().setControllerCount(1);
 
     @Test
     void nodesWithAnotherBucketWriteAndDeleteNothing() throws Exception {

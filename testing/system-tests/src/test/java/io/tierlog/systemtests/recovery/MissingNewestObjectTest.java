@@ -18,7 +18,7 @@ class MissingNewestObjectTest {
     private static final TopicPartition PARTITION = new TopicPartition("events", 0);
 
     @RegisterExtension
-    final TestCluster cluster = new TestCluster().useLocalAcknowledgements().setControllerCount(1);
+    final TestCluster cluster = new TestCluster().setControllerCount(1);
 
     @Test
     void acceptsWritesAfterTheOperatorHasDiscardedTheObject() throws Exception {

@@ -24,7 +24,7 @@ class MissingOffsetsObjectTest {
     private static final TopicPartition PARTITION = new TopicPartition("events", 0);
 
     @RegisterExtension
-    final TestCluster cluster = new TestCluster().useLocalAcknowledgements().setControllerCount(1);
+    final TestCluster cluster = new TestCluster().setControllerCount(1);
 
     @Test
     void acceptsCommitsAfterTheOperatorHasDiscardedTheObject() throws Exception {

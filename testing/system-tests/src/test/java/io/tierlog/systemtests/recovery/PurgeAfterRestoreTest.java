@@ -20,7 +20,7 @@ class PurgeAfterRestoreTest {
     private static final NodeName STOPPED_BROKER = NodeName.nameBroker(3);
 
     @RegisterExtension
-    final TestCluster cluster = new TestCluster().useLocalAcknowledgements().setControllerCount(1);
+    final TestCluster cluster = new TestCluster().setControllerCount(1);
 
     @Test
     void brokerErasesThePurgedTopicWhenItStarts() throws Exception {

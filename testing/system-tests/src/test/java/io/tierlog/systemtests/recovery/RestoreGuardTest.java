@@ -21,7 +21,7 @@ class RestoreGuardTest {
     private static final TopicPartition PARTITION = new TopicPartition("events", 0);
 
     @RegisterExtension
-    final TestCluster cluster = new TestCluster().useLocalAcknowledgements();
+    final TestCluster cluster = new TestCluster();
 
     @TempDir
     Path directory;

@@ -26,7 +26,7 @@ class RestoreTest {
     private static final TopicPartition PARTITION = new TopicPartition("events", 0);
 
     @RegisterExtension
-    final TestCluster cluster = new TestCluster().useLocalAcknowledgements().setNodeSetting("deletion.delay.ms", "0");
+    final TestCluster cluster = new TestCluster().setNodeSetting("deletion.delay.ms", "0");
 
     private final List<String> expectedValues = new ArrayList<>();
     private TestClients clients;

@@ -18,7 +18,7 @@ class RestoredControllerTest {
     private static final NodeName RESTORED = NodeName.nameController(1);
 
     @RegisterExtension
-    final TestCluster cluster = new TestCluster().useLocalAcknowledgements().setBrokerCount(1);
+    final TestCluster cluster = new TestCluster().setBrokerCount(1);
 
     @Test
     void keepsTheLogsOfIntactControllersWhenOneDiskIsOld() throws Exception {

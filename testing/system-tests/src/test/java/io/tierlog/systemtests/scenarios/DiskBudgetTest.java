@@ -32,6 +32,10 @@ class DiskBudgetTest extends ScenarioFixture {
 
     private BackgroundTask capacityCheck;
 
+    DiskBudgetTest() {
+        cluster.useLocalAcknowledgements();
+    }
+
     @BeforeEach
     void startSmallBrokers() throws Exception {
         cluster.setNodeSetting("local.capacity.bytes", String.valueOf(CAPACITY_BYTES));

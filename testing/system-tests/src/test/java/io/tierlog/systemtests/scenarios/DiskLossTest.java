@@ -26,6 +26,10 @@ import org.junit.jupiter.api.Test;
 
 /** The loss of every broker disk, and damage to the only copy that remains. */
 class DiskLossTest extends ScenarioFixture {
+    DiskLossTest() {
+        cluster.useLocalAcknowledgements();
+    }
+
     @Test
     void continuesAtTheNextOffsetAfterAFullStopAndErasure() throws Exception {
         List<TopicPartition> partitions = startWithTopic(3, LONG_LOCAL_RETENTION);

@@ -35,6 +35,10 @@ class DiskPressureScenariosTest extends ScenarioFixture {
     private List<TopicPartition> partitions;
     private BackgroundTask diskMonitor;
 
+    DiskPressureScenariosTest() {
+        cluster.useLocalAcknowledgements();
+    }
+
     @BeforeEach
     void startSmallBrokers() throws Exception {
         cluster.setNodeSetting("local.capacity.bytes", String.valueOf(CAPACITY_BYTES));

@@ -13,6 +13,10 @@ import org.apache.kafka.common.errors.KafkaStorageException;
 import org.junit.jupiter.api.Test;
 
 class FullStopFlushTest extends ScenarioFixture {
+    FullStopFlushTest() {
+        cluster.useLocalAcknowledgements();
+    }
+
     @Test
     void refusesWritesToAFlushedPartitionWhileTheFlushOfAnotherOneContinues() throws Exception {
         List<TopicPartition> partitions = startWithTopic(3, Map.of());

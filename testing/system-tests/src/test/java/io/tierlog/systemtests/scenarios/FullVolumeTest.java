@@ -27,6 +27,10 @@ class FullVolumeTest extends ScenarioFixture {
     private Path foreignFile;
     private List<TopicPartition> partitions;
 
+    FullVolumeTest() {
+        cluster.useLocalAcknowledgements();
+    }
+
     @BeforeEach
     void startWithSmallVolume() throws Exception {
         startCluster();

@@ -31,8 +31,7 @@ class IsolatedReplicasTest {
     private static final int SPARE_PORT_OFFSET = 196;
 
     @RegisterExtension
-    final TestCluster cluster =
-            new TestCluster().useLocalAcknowledgements().setBrokerCount(3).setControllerCount(1);
+    final TestCluster cluster = new TestCluster().setBrokerCount(3).setControllerCount(1);
 
     @Test
     void needsAFurtherConfirmationAndAcknowledgesNothingInTheGap() throws Exception {

@@ -19,6 +19,10 @@ class LargeBacklogTest extends ScenarioFixture {
     private static final int MIN_BACKLOG_SEGMENT_COUNT = 2000;
     private static final String LARGE_TOPIC = "large";
 
+    LargeBacklogTest() {
+        cluster.useLocalAcknowledgements();
+    }
+
     @Test
     void keepsOneRemoteChainAndLeavesNoOrphans() throws Exception {
         cluster.setControllerCount(3);

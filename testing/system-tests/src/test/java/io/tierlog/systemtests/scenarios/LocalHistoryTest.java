@@ -15,6 +15,10 @@ import org.junit.jupiter.api.Test;
 
 /** Uploaded records that are still on a broker's disk stay readable without the store. */
 class LocalHistoryTest extends ScenarioFixture {
+    LocalHistoryTest() {
+        cluster.useLocalAcknowledgements();
+    }
+
     @Test
     void survivesAShortRestartAndServesARebuiltLeaderDuringAStoreOutage() throws Exception {
         startWithTopic(1, LONG_LOCAL_RETENTION);

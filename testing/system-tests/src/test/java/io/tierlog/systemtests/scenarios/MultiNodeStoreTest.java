@@ -22,6 +22,7 @@ class MultiNodeStoreTest extends ScenarioFixture {
     private List<TopicPartition> partitions;
 
     MultiNodeStoreTest() {
+        cluster.useLocalAcknowledgements();
         cluster.setNodeSetting("deletion.delay.ms", "0");
     }
 

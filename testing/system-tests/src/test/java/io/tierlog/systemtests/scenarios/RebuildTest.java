@@ -10,6 +10,10 @@ import org.junit.jupiter.api.Test;
 
 /** A broker that returns with an empty disk. */
 class RebuildTest extends ScenarioFixture {
+    RebuildTest() {
+        cluster.useLocalAcknowledgements();
+    }
+
     @Test
     void copiesOnlyTheTailWithoutTheStoreAndKeepsTheEpochHistory() throws Exception {
         startWithTopic(1, LONG_LOCAL_RETENTION);

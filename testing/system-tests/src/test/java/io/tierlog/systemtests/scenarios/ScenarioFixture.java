@@ -44,7 +44,7 @@ abstract class ScenarioFixture {
 
     /** One controller starts faster; a scenario that needs a quorum sets its own count. */
     @RegisterExtension
-    final TestCluster cluster = new TestCluster().useLocalAcknowledgements().setControllerCount(1);
+    final TestCluster cluster = new TestCluster().setControllerCount(1);
 
     final RecordHistory history = new RecordHistory();
     TestClients clients;

@@ -23,6 +23,10 @@ class SlowStoreTest extends ScenarioFixture {
     /** The chunk headers and the checksum trailer of a PUT body. */
     private static final int MAX_ENCODING_BYTES = 1024;
 
+    SlowStoreTest() {
+        cluster.useLocalAcknowledgements();
+    }
+
     @Test
     void uploadsTheBacklogWithAtMostTwoTransfersOfEachSegment() throws Exception {
         Random random = new Random(1);

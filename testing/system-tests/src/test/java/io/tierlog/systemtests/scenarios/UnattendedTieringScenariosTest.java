@@ -21,6 +21,7 @@ import org.junit.jupiter.api.Test;
 /** Uploads and eviction that must proceed without writes, without ISR membership, or after an outage. */
 class UnattendedTieringScenariosTest extends ScenarioFixture {
     UnattendedTieringScenariosTest() {
+        cluster.useLocalAcknowledgements();
         cluster.setNodeSetting("deletion.delay.ms", "0");
     }
 

@@ -15,6 +15,10 @@ import org.junit.jupiter.api.Test;
 
 /** Uploads that hang, fail or arrive twice. */
 class UploadFaultScenariosTest extends ScenarioFixture {
+    UploadFaultScenariosTest() {
+        cluster.useLocalAcknowledgements();
+    }
+
     @Test
     void recoversFromAnUploadThatNeverCompletes() throws Exception {
         startWithTopic(2, Map.of());

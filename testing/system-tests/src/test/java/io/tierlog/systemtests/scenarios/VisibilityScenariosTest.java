@@ -26,6 +26,10 @@ import org.junit.jupiter.api.Test;
 
 /** The responses to clients while a leader cannot commit, has been replaced, or has damaged files. */
 class VisibilityScenariosTest extends ScenarioFixture {
+    VisibilityScenariosTest() {
+        cluster.useLocalAcknowledgements();
+    }
+
     @Test
     void survivesPowerLossAndCorruption() throws Exception {
         startWithTopic(1, LONG_LOCAL_RETENTION);
