@@ -6,4 +6,4 @@
 - **Fix:** `PropagationBarrier` delays the reply to a deletion, an undelete, a purge, DeleteRecords and a change of settings, ACLs or users until every unfenced broker has applied it on all its event loops. A topic creation waits for earlier such changes.
 - **Test:** `SimulatedStaleImageTest`, which failed without the fix. The tester's script has not been rerun.
 - **Cost:** These requests take one more round trip, and wait for the fencing of a hanging broker.
-- **What remains:** The controller does not wait for a fenced broker. One that is cut off from it can still acknowledge a write that needs no other replica.
+- **What remains:** A fenced broker has [its own fix](bug-fenced-broker-serves-after-deletion.md).

@@ -6,4 +6,5 @@
 - **Fix:** While such a replica exists, a confirmation also needs a read barrier.
 - **Test:** `SimulatedStaleImageTest.replacedIsrOfAFullyUploadedPartitionProvesNoOffset`, which failed without the fix, with the default minimum ISR. The tester's script has not been rerun.
 - **Cost:** Such a partition answers no ListOffsets without a quorum.
-- **What remains:** By the code, the same can happen if every replica is cut off and an operator assigns the partition to another broker.
+- **After a reassignment:** The same happened if every replica was cut off and an operator assigned the partition to other brokers, because the leader did not know of those replicas. Every confirmation of a fully uploaded
+  partition now needs the barrier. Only a full stop sets that flag, until the next start or write. `StaleMetadataIssuesTest.reportsNoLowerLatestOffsetAfterEveryReplicaIsReplaced` failed before that.

@@ -272,12 +272,12 @@ public final class Broker {
                 shard -> shard.getLoop().execute(() -> shard.getReplication().onAssignmentsStored(storedReplicas)));
     }
 
-    private CompletableFuture<Boolean> markIsolatedReplicas(boolean controllerLost) {
+    private CompletableFuture<Boolean> markIsolatedReplicas(boolean controllerLost, boolean mayLackChanges) {
         return shards.stream()
                 .map(shard -> shard.callOnShard(() -> {
                     boolean found = false;
                     for (Replica replica : shard.getReplicas()) {
-                        found |= replica.updateIsolation(controllerLost);
+                        found |= replica.updateIsolation(controllerLost, mayLackChanges);
                     }
                     return CompletableFuture.completedFuture(found);
                 }))

@@ -130,8 +130,8 @@ final class Replica implements PartitionReplication.Listener {
     }
 
     /** Sets and returns whether this replica has lost both the controller and a part of its ISR. */
-    boolean updateIsolation(boolean controllerLost) {
-        boolean isolated = controllerLost && !replication.reachesIsr();
+    boolean updateIsolation(boolean controllerLost, boolean mayLackChanges) {
+        boolean isolated = mayLackChanges || (controllerLost && !replication.reachesIsr());
         if (isolated != served.isIsolated()) {
             served.setIsolated(isolated);
             if (writer != null && isolated) {

@@ -113,7 +113,7 @@ final class ActiveController implements BucketJobs.Host {
         this.detector = new FailureDetector(config, runningClock, this::getImage);
         this.recentChanges = new RecentChanges(owner.getState().image().clusterTimeMs());
         this.readers = new ReaderRegistry(runningClock);
-        this.propagation = new PropagationBarrier(detector, this::getImage);
+        this.propagation = new PropagationBarrier(detector, runningClock, this::getImage);
         this.registrationGuard = new RegistrationGuard(config, detector, this::getImage, loop);
         this.surveys = new LogSurveys(detector, this::getImage, loop);
         this.proposals = new ProposalQueue(

@@ -4,6 +4,7 @@ import io.tierlog.common.StoreAccess;
 import io.tierlog.metadata.BrokerRegistration;
 import io.tierlog.metadata.BrokerRegistration.Status;
 import io.tierlog.metadata.MetadataImage;
+import io.tierlog.metadata.rpc.ControllerRequest;
 import io.tierlog.metadata.wire.BrokerCondition;
 import io.tierlog.metadata.wire.BrokerDelays;
 import io.tierlog.metadata.wire.ControllerMessage;
@@ -132,6 +133,16 @@ final class FailureDetector {
         return sessionsByStartId.values().stream()
                 .anyMatch(session -> !session.isClosed()
                         && !session.getCondition().unreachableBrokerIds().isEmpty());
+    }
+
+    /** Returns whether a fenced broker may be cut off, and may not have noticed that yet. Even a closed connection proves no crash. */
+    boolean mayServeInIsolation(BrokerRegistration broker) {
+        BrokerSession session = sessionsByStartId.get(broker.startId());
+        Status requestedStatus = session == null ? null : session.getRequestedStatus();
+        return broker.status() == Status.FENCED
+                && requestedStatus != Status.STOPPING
+                && (requestedStatus == null || !hasRecentHeartbeat(broker.brokerId()))
+                && getSilenceNanos(session) < ControllerRequest.ISOLATION_TIMEOUT.toNanos();
     }
 
     boolean isLongUnavailable(int brokerId) {

@@ -44,7 +44,7 @@ final class RequestTable {
         long requestId = nextRequestId++;
         waitingRequests.put(
                 requestId,
-                new PendingRequest(request, result, loop.schedule(REQUEST_TIMEOUT, () -> expireRequest(requestId))));
+                new PendingRequest(request, result, loop.schedule(REQUEST_TIMEOUT, () -> handleTimeout(requestId))));
         sendWaitingRequests();
     }
 
@@ -78,11 +78,23 @@ final class RequestTable {
         removeRequest(requestId).ifPresent(pending -> pending.result().completeExceptionally(error));
     }
 
-    private void expireRequest(long requestId) {
+    private void handleTimeout(long requestId) {
+        PendingRequest sent = sentRequests.get(requestId);
+        if (sent != null && ControllerRequest.mayAwaitFencedBrokers(sent.request())) {
+            Timer timer = loop.schedule(
+                    ControllerRequest.ISOLATION_TIMEOUT,
+                    () -> expireRequest(requestId, REQUEST_TIMEOUT.plus(ControllerRequest.ISOLATION_TIMEOUT)));
+            sentRequests.put(requestId, new PendingRequest(sent.request(), sent.result(), timer));
+        } else {
+            expireRequest(requestId, REQUEST_TIMEOUT);
+        }
+    }
+
+    private void expireRequest(long requestId, Duration timeout) {
         String cause = sentRequests.containsKey(requestId)
                 ? "The controller did not answer"
                 : "No active controller was available";
-        failRequest(requestId, new TimeoutException(cause + " within " + REQUEST_TIMEOUT.toMillis() + " ms"));
+        failRequest(requestId, new TimeoutException(cause + " within " + timeout.toMillis() + " ms"));
     }
 
     private Optional<PendingRequest> removeRequest(long requestId) {

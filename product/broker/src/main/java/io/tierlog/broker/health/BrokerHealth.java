@@ -20,8 +20,8 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -67,7 +67,7 @@ public final class BrokerHealth {
     private long tickCount;
     private final BooleanSupplier hasAppends;
     private int idleTicks = IDLE_TICKS;
-    private final Function<Boolean, CompletableFuture<Boolean>> replicaCheck;
+    private final BiFunction<Boolean, Boolean, CompletableFuture<Boolean>> replicaCheck;
     private @Nullable MetadataImage image;
     private int disconnectedTicks;
 
@@ -88,8 +88,8 @@ public final class BrokerHealth {
      *
      * @param servingLoops the loops of the shards and of the client connections
      * @param hasAppends returns whether a shard has appended a batch recently
-     * @param replicaCheck takes whether the controller is lost, marks the replicas that are cut off from their ISR too, and
-     *     returns whether there is any
+     * @param replicaCheck takes whether the controller is lost and whether the cluster may have continued without this broker,
+     *     marks the isolated replicas, and returns whether there is any
      */
     public BrokerHealth(
             NodeEnvironment environment,
@@ -99,7 +99,7 @@ public final class BrokerHealth {
             TailUploader tailUploader,
             List<EventLoop> servingLoops,
             BooleanSupplier hasAppends,
-            Function<Boolean, CompletableFuture<Boolean>> replicaCheck) {
+            BiFunction<Boolean, Boolean, CompletableFuture<Boolean>> replicaCheck) {
         this.brokerId = brokerId;
         this.metadataClient = metadataClient;
         this.loop = metadataClient.getEventLoop();
@@ -248,19 +248,19 @@ public final class BrokerHealth {
     private void updateIsolation() {
         disconnectedTicks = metadataClient.isConnected() ? 0 : disconnectedTicks + 1;
         boolean controllerLost = disconnectedTicks >= CONTROLLER_LOST_TICKS;
+        peerSessionTicks = disconnectedTicks > 0 && peers.hasPeerWithSession() ? peerSessionTicks + 1 : 0;
+        imageOutdated = controllerLost && (imageOutdated || peerSessionTicks >= PEER_SESSION_TICKS);
+        inMinority = controllerLost && !peers.reachesMajority();
         if (!checkingReplicas && (controllerLost ? disconnectedTicks % REPLICA_CHECK_TICKS == 0 : hasCutOffReplica)) {
             checkingReplicas = true;
             loop.handleCompletion(
-                    replicaCheck.apply(controllerLost),
+                    replicaCheck.apply(controllerLost, imageOutdated || inMinority),
                     found -> {
                         checkingReplicas = false;
                         hasCutOffReplica = found;
                     },
                     _ -> checkingReplicas = false);
         }
-        peerSessionTicks = disconnectedTicks > 0 && peers.hasPeerWithSession() ? peerSessionTicks + 1 : 0;
-        imageOutdated = controllerLost && (imageOutdated || peerSessionTicks >= PEER_SESSION_TICKS);
-        inMinority = controllerLost && !peers.reachesMajority();
         Isolation current = Isolation.NONE;
         if (imageOutdated || (controllerLost && peers.hasPeerWithSession())) {
             current = Isolation.CERTAIN;

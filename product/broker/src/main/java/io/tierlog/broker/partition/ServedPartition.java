@@ -83,8 +83,8 @@ public final class ServedPartition {
     }
 
     /**
-     * Returns whether this replica reaches neither a controller nor its whole ISR. It cannot commit then, and may have been
-     * replaced without receiving the new metadata.
+     * Returns whether this replica reaches no controller, and either not its whole ISR or too few brokers that have no
+     * controller either. It may have been replaced or deleted without receiving the new metadata.
      */
     public boolean isIsolated() {
         return isolated;
@@ -95,7 +95,7 @@ public final class ServedPartition {
         if (isolated) {
             throw new RequestException(
                     Errors.NOT_LEADER_OR_FOLLOWER,
-                    "brokerId=%d reaches neither a controller nor all of isr=%s of %s"
+                    "brokerId=%d is cut off from the controllers, so its isr=%s of %s may be outdated"
                             .formatted(brokerId, state.isr(), this));
         }
     }

@@ -19,6 +19,7 @@ import io.tierlog.metadata.access.QuotaEntity;
 import io.tierlog.metadata.access.Requester;
 import io.tierlog.metadata.access.ScramCredential;
 import io.tierlog.metadata.access.ScramIdentity;
+import java.time.Duration;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.UUID;
@@ -26,6 +27,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A request to the active controller, whose result has the type {@code R}. */
 public sealed interface ControllerRequest<R> {
+    /** A broker that is cut off from the active controller stops serving within this time. */
+    Duration ISOLATION_TIMEOUT = Duration.ofSeconds(10);
+
     /** Returns this request as one that a client has caused. */
     default ControllerRequest<R> withRequester(Requester requester) {
         return withOrigin(new ChangeOrigin(requester, null));
@@ -34,6 +38,15 @@ public sealed interface ControllerRequest<R> {
     /** Like {@link #withRequester}. The controller refuses the request if a change since its arrival has superseded it. */
     default ControllerRequest<R> withOrigin(ChangeOrigin origin) {
         return new Attributed<>(origin.requester(), this, origin.arrival());
+    }
+
+    /** Returns whether the reply to {@code request} can wait for {@link #ISOLATION_TIMEOUT}, because a fenced broker may still serve clients. */
+    static boolean mayAwaitFencedBrokers(ControllerRequest<?> request) {
+        return switch (request) {
+            case Attributed<?> attributed -> mayAwaitFencedBrokers(attributed.request());
+            case DeleteTopic _, AlterAcls _, AlterScramCredential _, CreateTopic _ -> true;
+            default -> false;
+        };
     }
 
     /** Has the effect and the result of {@code request}, and records its change in the audit log. */

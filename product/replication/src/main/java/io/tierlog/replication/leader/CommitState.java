@@ -127,9 +127,12 @@ final class CommitState {
         return state.fullyUploaded() || (openProposal != null && openProposal.fullyUploadedOffset() >= 0);
     }
 
-    /** Returns whether the controller may elect a replica that confirms nothing to this leader, because the bucket has every record. */
+    /**
+     * Returns whether the controller may elect a replica that confirms nothing to this leader, because the bucket has every record.
+     * That includes a replica of a reassignment that this leader has not received.
+     */
     boolean hasElectableNonMember() {
-        return mayBeFullyUploaded() && requiredFollowers.length < followers.length;
+        return mayBeFullyUploaded();
     }
 
     /** Returns whether {@code follower} is in the committed ISR. */

@@ -125,7 +125,9 @@ public final class SimulatedCluster {
                         service -> Objects.requireNonNull(broker)
                                 .getControllerClient()
                                 .sendRequest(request),
-                        CALL_TIMEOUT);
+                        ControllerRequest.mayAwaitFencedBrokers(request)
+                                ? CALL_TIMEOUT.plus(ControllerRequest.ISOLATION_TIMEOUT)
+                                : CALL_TIMEOUT);
     }
 
     /** Calls the broker that a client with possibly stale metadata takes for the leader. */

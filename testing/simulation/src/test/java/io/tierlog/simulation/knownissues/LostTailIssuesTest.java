@@ -284,13 +284,13 @@ class LostTailIssuesTest extends KnownIssueFixture {
                 .containsExactly("first", "second");
     }
 
-    /** Recovers the partition on broker 3 while brokers 1 and 2 are cut off and keep running, and returns the gap. */
+    /** Recovers the partition on broker 3 while the others, a majority, are cut off and keep running, and returns the gap. */
     private OffsetRange recoverWithoutRunningReplicas(PartitionId orders) {
         produceValue(orders, "first");
         killBrokers(List.of(3));
         produceValue(orders, "second");
         runForSeconds(3);
-        List<Integer> isolatedIds = List.of(1, 2);
+        List<Integer> isolatedIds = List.of(1, 2, 4, 5, 6);
         disconnectFromControllers(isolatedIds);
         isolatedIds.forEach(brokerId -> simulation.getNetwork().partition(getNode(brokerId), getNode(3)));
         startBrokers(List.of(3));

@@ -150,7 +150,7 @@ class ProducerStateIssuesTest extends KnownIssueFixture {
         produceValue(orders, "first");
         runForSeconds(30);
         int leaderId = getState(orders).leaderId();
-        disconnectFromControllers(FIRST_BROKERS);
+        disconnectFromControllers(ALL_BROKERS);
         simulation.runFor(expiration.plusMinutes(1));
         MemoryRecords batch = createBatch(producerId, 0, "retried");
         long originalOffset = simulation.await(sendBatch(cluster.connectToBroker(leaderId), orders, batch, true));

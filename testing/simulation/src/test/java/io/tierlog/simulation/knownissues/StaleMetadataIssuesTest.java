@@ -4,19 +4,20 @@ import static io.tierlog.simulatedio.ExpectedFailures.assertPromise;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tierlog.common.PartitionId;
+import io.tierlog.metadata.rpc.ControllerClient;
 import io.tierlog.metadata.rpc.ControllerRequest;
 import io.tierlog.simulatedio.ExpectedFailure;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import org.apache.kafka.common.requests.ListOffsetsRequest;
 import org.junit.jupiter.api.Test;
 
 /** Open bugs of brokers and snapshots that lack a change of the metadata. */
 class StaleMetadataIssuesTest extends KnownIssueFixture {
     @Test
-    @ExpectedFailure("Replicas without a controller confirm each other after their partition has been reassigned")
     void reportsNoLowerLatestOffsetAfterEveryReplicaIsReplaced() {
         PartitionId orders = createTopic("orders", FIRST_BROKERS, LOCAL_ACK);
         produceValue(orders, "first");
@@ -33,21 +34,68 @@ class StaleMetadataIssuesTest extends KnownIssueFixture {
                         service -> service.listOffset(orders, -1, ListOffsetsRequest.LATEST_TIMESTAMP, 5_000),
                         Duration.ofSeconds(10)));
 
-        assertPromise(() ->
-                latestOffset.ifPresent(result -> assertThat(result.offset()).isGreaterThan(offset)));
+        latestOffset.ifPresent(result -> assertThat(result.offset()).isGreaterThan(offset));
     }
 
     @Test
-    @ExpectedFailure("A sole replica without a controller acknowledges writes into a deleted topic")
     void acknowledgesNoRecordIntoADeletedTopicWithoutAController() {
         PartitionId orders = createTopic("orders", List.of(1), LOCAL_ACK);
         produceValue(orders, "first");
         isolateBrokers(List.of(1));
-        sendToController(new ControllerRequest.DeleteTopic(orders.topicId()));
+        simulation.await(getControllerClient(2).sendRequest(new ControllerRequest.DeleteTopic(orders.topicId())));
+
+        Optional<Long> offset = awaitResult(sendBatch(cluster.connectToBroker(1), orders, createBatch("second"), true));
+
+        assertThat(offset).isEmpty();
+    }
+
+    @Test
+    @ExpectedFailure("A majority of the brokers takes its isolation for a lost quorum, and keeps serving a deleted topic")
+    void acknowledgesNoRecordIntoADeletedTopicOnAnIsolatedMajority() {
+        PartitionId orders = createTopic("orders", FIRST_BROKERS, LOCAL_ACK);
+        produceValue(orders, "first");
+        isolateBrokers(List.of(1, 2, 3, 4));
+        simulation.await(getControllerClient(6).sendRequest(new ControllerRequest.DeleteTopic(orders.topicId())));
 
         Optional<Long> offset = awaitResult(sendBatch(cluster.connectToBroker(1), orders, createBatch("second"), true));
 
         assertPromise(() -> assertThat(offset).isEmpty());
+    }
+
+    @Test
+    void acknowledgesNoRecordIntoARecreatedTopicOnABrokerThatReachesItsPeers() {
+        PartitionId orders = createTopic("orders", List.of(1), LOCAL_ACK);
+        produceValue(orders, "first");
+        disconnectFromControllers(List.of(1));
+        var deletion = getControllerClient(2).sendRequest(new ControllerRequest.DeleteTopic(orders.topicId()));
+        var creation = getControllerClient(2)
+                .sendRequest(new ControllerRequest.CreateTopic("orders", 1, 3, List.of(), new TreeMap<>(), false));
+        simulation.runUntil(() -> deletion.isDone() || creation.isDone());
+
+        assertThat(awaitResult(sendBatch(cluster.connectToBroker(1), orders, createBatch("second"), true)))
+                .isEmpty();
+        assertThat(deletion).isCompleted();
+        assertThat(creation).isCompleted();
+    }
+
+    @Test
+    void delaysOnlyTheDeletionsThatFollowAFailureWithinTenSeconds() {
+        PartitionId orders = createTopic("orders", FIRST_BROKERS, LOCAL_ACK);
+        PartitionId events = createTopic("events", FIRST_BROKERS, LOCAL_ACK);
+        killBrokers(List.of(1));
+        var deletion = getControllerClient(2).sendRequest(new ControllerRequest.DeleteTopic(orders.topicId()));
+        var alteration = getControllerClient(2)
+                .sendRequest(new ControllerRequest.AlterTopicSettings(
+                        events.topicId(), new TreeMap<>(Map.of("segment.ms", "60000")), List.of(), false, false));
+        runForSeconds(2);
+        assertThat(alteration).isCompleted();
+        runForSeconds(9);
+        assertThat(deletion).isCompleted();
+
+        var laterDeletion = getControllerClient(2).sendRequest(new ControllerRequest.DeleteTopic(events.topicId()));
+
+        runForSeconds(1);
+        assertThat(laterDeletion).isCompleted();
     }
 
     @Test
@@ -62,6 +110,10 @@ class StaleMetadataIssuesTest extends KnownIssueFixture {
         long retentionMs =
                 cluster.getImage().getTopic(orders.topicId()).config().retentionMs();
         assertPromise(() -> assertThat(retentionMs).isEqualTo(86_400_000));
+    }
+
+    private ControllerClient getControllerClient(int brokerId) {
+        return cluster.getBroker(brokerId).findReadyBroker().getControllerClient();
     }
 
     /** Cuts {@code brokerIds} off from the controllers and from every other broker. */

@@ -1,13 +1,11 @@
 package io.tierlog.systemtests.scenarios;
 
-import static io.tierlog.simulatedio.ExpectedFailures.assertPromise;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tierlog.cli.cluster.NodeName;
 import io.tierlog.common.Endpoint;
 import io.tierlog.metadata.access.AccessPolicy;
 import io.tierlog.server.operator.OperatorRequest;
-import io.tierlog.simulatedio.ExpectedFailure;
 import io.tierlog.systemtests.harness.Conditions;
 import io.tierlog.systemtests.harness.NodeSettings;
 import io.tierlog.systemtests.harness.SecuredCluster;
@@ -122,7 +120,6 @@ class StaleImageTest {
     }
 
     @Test
-    @ExpectedFailure(value = "A broker serves a deleted user for about 8 s after it is cut off", timingDependent = true)
     void refusesADeletedUserOnceTheDeletionIsAcknowledged() throws Exception {
         SecuredCluster secured = SecuredCluster.start(cluster);
         LossyRelay relay = prepareAuditor(secured);
@@ -133,9 +130,7 @@ class StaleImageTest {
             relay.setRefusing(true);
             deleteAuditor(admin);
 
-            int recordBytes = fetchRecordBytes(connection);
-
-            assertPromise(() -> assertThat(recordBytes).isNotPositive());
+            assertThat(fetchRecordBytes(connection)).isNotPositive();
         }
     }
 
