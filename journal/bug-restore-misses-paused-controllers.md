@@ -6,6 +6,6 @@
 - **Fix.** `restore` is also refused if the address of a configured controller keeps a connection open without answering.
 - **Test.** `RecoveryCommandIssuesTest.refusesARestoreWhileBrokersAcknowledgeWrites` failed before the fix.
 - **Cost.** Up to 2 s for each controller that does not answer. Another program on such a port must be stopped first.
-- **What remains.** A suspended machine, or brokers that run without any controller, are not detected. The brokers' addresses in the snapshot were not used, because a rebuilt site may have other programs there.
+- **What remains.** A suspended machine is not detected. Brokers that run without any controller have [their own check](bug-restore-misses-running-brokers.md).
   A restore also still reports a gap where nothing was lost: with one of a partition's disks missing, the others cannot prove that it did not commit with a broker that the snapshot lacks
   (`RestoreIssuesTest.reportsNoLossOfAPartitionWithTwoCompleteReplicas`, expected to fail).

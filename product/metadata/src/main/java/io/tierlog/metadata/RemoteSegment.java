@@ -74,9 +74,9 @@ public record RemoteSegment(
     /**
      * Returns the entry of an object that is missing or whose footer is unreadable. It keeps the offsets from the start of
      * {@code object} up to {@code endOffset} in the chain, so that reads of them wait and are not skipped: its footer of one
-     * byte fails every check.
+     * byte fails every check. Its timestamps are unknown, so no search by time skips it.
      */
-    public static RemoteSegment createPlaceholder(OpenUpload object, long endOffset, int dataEpoch, long maxTimestamp) {
+    public static RemoteSegment createPlaceholder(OpenUpload object, long endOffset, int dataEpoch) {
         return new RemoteSegment(
                 object.objectId(),
                 object.uploaderEpoch(),
@@ -84,7 +84,7 @@ public record RemoteSegment(
                 endOffset,
                 dataEpoch,
                 0,
-                maxTimestamp,
+                Long.MAX_VALUE,
                 0,
                 1,
                 1,

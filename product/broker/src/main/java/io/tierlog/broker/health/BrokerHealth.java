@@ -141,7 +141,7 @@ public final class BrokerHealth {
             IsrChangeLog.logChanges(brokerId, changes);
         }
         if (image == null || image.brokers() != newImage.brokers()) {
-            peers.updateBrokers(newImage.brokers());
+            peers.updateBrokers(newImage);
         }
         watchdog.exemptImage(countChangedPartitions(changes));
         image = newImage;

@@ -9,13 +9,16 @@ import io.tierlog.common.io.EventLoop;
 import io.tierlog.common.io.Network;
 import io.tierlog.common.io.Timer;
 import io.tierlog.metadata.BrokerRegistration;
+import io.tierlog.metadata.MetadataImage;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.UUID;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -33,6 +36,9 @@ final class PeerMonitor {
     private final BooleanSupplier hasSession;
     private final Map<Integer, PeerProbe> probes = new TreeMap<>();
 
+    /** Null until the broker has registered. */
+    private @Nullable UUID clusterId;
+
     PeerMonitor(Network network, Clock clock, EventLoop loop, int brokerId, BooleanSupplier hasSession) {
         this.network = network;
         this.clock = clock;
@@ -41,7 +47,9 @@ final class PeerMonitor {
         this.hasSession = hasSession;
     }
 
-    void updateBrokers(Map<Integer, BrokerRegistration> brokers) {
+    void updateBrokers(MetadataImage image) {
+        clusterId = image.clusterId();
+        Map<Integer, BrokerRegistration> brokers = image.brokers();
         probes.values().removeIf(probe -> {
             BrokerRegistration current = brokers.get(probe.getPeer().brokerId());
             boolean ended = current == null
@@ -114,6 +122,8 @@ final class PeerMonitor {
                     PeerProbe probe = probes.get(request.readInt());
                     connection.send(PeerProbe.createResponse(
                             brokerId, hasSession.getAsBoolean(), probe == null || !probe.isUnreachable()));
+                } else {
+                    ClusterProbe.answerRequest(connection, request, clusterId);
                 }
             }
 

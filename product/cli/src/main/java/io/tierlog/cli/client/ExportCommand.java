@@ -19,10 +19,8 @@ import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -69,16 +67,16 @@ public final class ExportCommand extends ClientCommand {
         OperatorClient client = createOperatorClient();
         Collection<List<Copy>> segments = listSegments(client);
         TransactionOutcomes outcomes = readOutcomes(client, segments);
+        // The copies of a segment differ in length and in where they are damaged, and tail blocks overlap segments.
+        VisitedBatches visitedBatches = new VisitedBatches();
         int damagedSegmentCount = 0;
         var output = new BufferedOutputStream(new FileOutputStream(FileDescriptor.out), 64 << 10);
         try (var printer = new RecordPrinter(output, beginStreamedResult(), keySeparator, printPositions)) {
             for (List<Copy> copies : segments) {
-                // The copies can differ in length, and in where they are damaged.
-                Set<Long> printedBatchOffsets = new HashSet<>();
                 boolean hasIntactCopy = false;
                 for (Copy copy : copies) {
                     BatchVisitor visitor = batch -> {
-                        if (printedBatchOffsets.add(batch.baseOffset())
+                        if (visitedBatches.addBatch(batch)
                                 && !copy.listing().isInHistory(batch.baseOffset(), batch.partitionLeaderEpoch())) {
                             exportBatch(batch, outcomes, printer);
                         }

@@ -1,5 +1,6 @@
 package io.tierlog.cli.recovery;
 
+import io.tierlog.broker.health.ClusterProbe;
 import io.tierlog.cli.cluster.ClusterDirectory;
 import io.tierlog.cli.cluster.LocalRestore;
 import io.tierlog.cli.support.BaseCommand;
@@ -25,7 +26,7 @@ import picocli.CommandLine.Option;
         description = {
             "Rebuild the controllers' metadata from the bucket, after every controller has lost its data.",
             "Stop all nodes, run it for one controller with an empty data directory, then start all nodes; the other"
-                    + " controllers start empty and join. It is refused while a controller of the cluster runs. Object deletion stays off"
+                    + " controllers start empty and join. It is refused while a controller or a broker of the cluster runs. Object deletion stays off"
                     + " until 'tierlog enable-deletion'."
         })
 public final class RestoreCommand extends BaseCommand {
@@ -72,7 +73,7 @@ public final class RestoreCommand extends BaseCommand {
                 localRestore != null ? localRestore.openStore(config) : S3ObjectStore.create(config, new Metrics())) {
             report = dryRun
                     ? ClusterRestorer.previewRestore(store, clusterId)
-                    : ClusterRestorer.restoreController(config, store, clusterId);
+                    : ClusterRestorer.restoreController(config, store, clusterId, localRestore != null ? null : ClusterProbe::probeBroker);
         }
         printResult(report, formatReport(report, config));
     }

@@ -3,8 +3,11 @@ package io.tierlog.controller.restore;
 import io.tierlog.common.PartitionId;
 import io.tierlog.common.config.NodeConfig;
 import io.tierlog.common.format.CorruptDataException;
+import io.tierlog.common.io.EventLoop;
+import io.tierlog.common.io.Network;
 import io.tierlog.controller.ControllerProcess;
 import io.tierlog.controller.bucket.MetadataBucket;
+import io.tierlog.metadata.BrokerRegistration;
 import io.tierlog.metadata.MetadataImage;
 import io.tierlog.metadata.MetadataRecord;
 import io.tierlog.metadata.Partition;
@@ -22,6 +25,7 @@ import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** Rebuilds the metadata of a cluster from its bucket alone. Blocking. It writes nothing but a probe and the generation claim. */
@@ -29,18 +33,29 @@ public final class ClusterRestorer {
     /** The first image of the new generation, and how it came about. */
     public record Result(MetadataImage image, RestoreReport report) {}
 
+    /** Returns whether the process at the address of a broker serves a cluster. */
+    public interface BrokerProbe {
+        CompletableFuture<Boolean> probeBroker(Network network, EventLoop loop, BrokerRegistration broker, UUID clusterId);
+    }
+
     private ClusterRestorer() {}
 
     /**
      * Makes the unused data directory of the controller {@code config} the only member of the restored quorum. The other
      * controllers start with empty directories and join it. It is refused while the cluster is running.
+     *
+     * @param brokerProbe null if the caller knows that no broker runs
      */
-    public static RestoreReport restoreController(NodeConfig config, ObjectStore store, @Nullable UUID clusterId)
+    public static RestoreReport restoreController(NodeConfig config, ObjectStore store, @Nullable UUID clusterId, @Nullable BrokerProbe brokerProbe)
             throws IOException, InterruptedException {
         ControllerProcess.requireUnusedDirectory(config);
         UUID selectedId = selectCluster(new MetadataBucket(store), clusterId);
         RunningClusterCheck.requireStoppedControllers(config, selectedId);
         RunningClusterCheck.requireUnansweredProbe(store, selectedId);
+        if (brokerProbe != null) {
+            RunningClusterCheck.requireStoppedBrokers(
+                    config, loadSnapshot(new MetadataBucket(store), selectedId, new TreeMap<>()), brokerProbe);
+        }
         Result result = restoreImage(store, selectedId);
         AuditAction action = new AuditAction(
                 Requester.createForNode(config.advertisedHost()),

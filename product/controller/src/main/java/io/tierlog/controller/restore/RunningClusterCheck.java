@@ -2,10 +2,14 @@ package io.tierlog.controller.restore;
 
 import io.tierlog.common.Endpoint;
 import io.tierlog.common.config.NodeConfig;
+import io.tierlog.common.io.EventLoop;
+import io.tierlog.common.io.NodeEnvironment;
 import io.tierlog.controller.bucket.BucketMonitor;
 import io.tierlog.controller.bucket.MetadataBucket;
 import io.tierlog.controller.raft.MemberReport;
 import io.tierlog.controller.raft.QuorumClient;
+import io.tierlog.metadata.BrokerRegistration;
+import io.tierlog.metadata.MetadataImage;
 import io.tierlog.objectformat.MetadataListing;
 import io.tierlog.objectstore.ObjectStore;
 import io.tierlog.runtime.security.NodeSecurity;
@@ -15,12 +19,14 @@ import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.net.SocketTimeoutException;
 import java.time.Duration;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 
-/** Refuses a restore while a controller of the cluster runs, since the restore would halt it for good. Blocking. */
+/** Refuses a restore while a controller or a broker of the cluster runs, since the restore would halt it for good. Blocking. */
 final class RunningClusterCheck {
     /** Covers the election of another active controller, its first listing and a failed call. */
     private static final Duration PROBE_TIMEOUT = BucketMonitor.LISTING_INTERVAL.multipliedBy(4);
@@ -52,6 +58,26 @@ final class RunningClusterCheck {
                         clusterId,
                         "a process listens at the address %s of the controller with node.id=%d, but does not answer. It may be paused, while the brokers accept writes"
                                 .formatted(controller.getValue(), controller.getKey()));
+            }
+        }
+    }
+
+    /** Queries the brokers of {@code snapshot}, which keep acknowledging writes without a controller. */
+    static void requireStoppedBrokers(NodeConfig config, MetadataImage snapshot, ClusterRestorer.BrokerProbe probe)
+            throws IOException {
+        try (SystemEnvironment system = SystemEnvironment.create(NodeSecurity.load(config.security()))) {
+            NodeEnvironment environment = system.getEnvironment();
+            EventLoop loop = environment.threads().createEventLoop("broker-probes");
+            Map<BrokerRegistration, CompletableFuture<Boolean>> answers = new LinkedHashMap<>();
+            for (BrokerRegistration broker : snapshot.brokers().values()) {
+                answers.put(broker, probe.probeBroker(environment.network(), loop, broker, snapshot.clusterId()));
+            }
+            List<Endpoint> addresses = answers.entrySet().stream()
+                    .filter(answer -> answer.getValue().join())
+                    .map(answer -> answer.getKey().clientAddress())
+                    .toList();
+            if (!addresses.isEmpty()) {
+                throw createRefusal(snapshot.clusterId(), "a broker serves clients at each of " + addresses);
             }
         }
     }

@@ -122,7 +122,7 @@ final class SegmentSearch {
     /** Returns the entry of the object, also if it is damaged; without a readable footer, that is an empty placeholder. */
     private RemoteSegment verifyObject(ObjectSummary object, OpenUpload upload)
             throws IOException, InterruptedException {
-        RemoteSegment entry = RemoteSegment.createPlaceholder(upload, upload.startOffset(), 0, -1);
+        RemoteSegment entry = RemoteSegment.createPlaceholder(upload, upload.startOffset(), 0);
         try {
             SegmentFooter footer =
                     RetryingStore.awaitResult(FooterSearch.readFooter(store, object.key(), object.sizeBytes()));

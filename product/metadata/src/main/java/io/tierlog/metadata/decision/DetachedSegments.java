@@ -41,7 +41,7 @@ final class DetachedSegments {
             if (next != null && next.startOffset() == log.endOffset()) {
                 commitSegment(partitionId, next);
             } else {
-                RemoteSegment placeholder = createPlaceholder(log, next, request);
+                RemoteSegment placeholder = createPlaceholder(log, request);
                 if ((evictsOnlyObsoleteRecords || placeholder.endOffset() <= log.getObsoleteEndOffset())
                         && !hasObjectAtEnd(log)) {
                     entry.addRecord(new MetadataRecord.UploadsSkipped(
@@ -127,8 +127,7 @@ final class DetachedSegments {
                     entries.add(RemoteSegment.createPlaceholder(
                             createUnknownObject(placeholder.uploaderEpoch(), segment.endOffset()),
                             placeholder.endOffset(),
-                            placeholder.dataEpoch(),
-                            placeholder.maxTimestamp()));
+                            placeholder.dataEpoch()));
                 }
                 entry.addRecord(new MetadataRecord.PlaceholderReplaced(
                         partitionId,
@@ -172,7 +171,7 @@ final class DetachedSegments {
 
     /** The placeholder names the damaged object if there is one. It ends at the next object, damaged or not. */
     private RemoteSegment createPlaceholder(
-            RemoteLog log, @Nullable RemoteSegment next, ControllerRequest.AttachSegments request) {
+            RemoteLog log, ControllerRequest.AttachSegments request) {
 
         OpenUpload object = log.detachedSegments().stream()
                 .filter(segment -> segment.startOffset() == log.endOffset())
@@ -183,10 +182,8 @@ final class DetachedSegments {
                 .mapToLong(RemoteSegment::startOffset)
                 .filter(offset -> offset > log.endOffset())
                 .reduce(request.localStartOffset(), Math::min);
-        // The timestamps are unknown. With this value, only a search that would end in the next segment waits here.
-        long maxTimestamp = next == null ? -1 : Math.max(-1, next.maxTimestamp() - 1);
         return RemoteSegment.createPlaceholder(
-                object, endOffset, Math.max(0, log.getEndPosition().epoch()), maxTimestamp);
+                object, endOffset, Math.max(0, log.getEndPosition().epoch()));
     }
 
     private OpenUpload createUnknownObject(int uploaderEpoch, long startOffset) {

@@ -29,7 +29,7 @@ class RestoredChainTest {
     void attachesTheSegmentsAfterAHoleOnceTheLeaderLacksItsOffsets() {
         RemoteSegment first = cluster.createSegment(partition, 0, 10);
         RemoteSegment damaged = RemoteSegment.createPlaceholder(
-                cluster.createSegment(partition, 10, 20).toUpload(), 10, 0, -1);
+                cluster.createSegment(partition, 10, 20).toUpload(), 10, 0);
         RemoteSegment last = cluster.createSegment(partition, 30, 40);
         restoreCluster(last, damaged, first);
         assertThat(getRemoteLog().endOffset()).isEqualTo(10);

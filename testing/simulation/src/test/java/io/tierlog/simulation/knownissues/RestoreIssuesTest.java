@@ -16,11 +16,19 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
+import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.SimpleRecord;
+import org.apache.kafka.common.utils.Utils;
 import org.junit.jupiter.api.Test;
 
 /** Open bugs of {@code restore}. */
 class RestoreIssuesTest extends KnownIssueFixture {
+    /** The highest timestamp of its partition, in the object that is missing during a restore. */
+    private static final long MISSING_TIMESTAMP = 5000;
+
     @Test
     void revivesNoDeletedGroup() {
         restoreAfterSkippedUploads(call -> call.key().startsWith("data/"));
@@ -113,6 +121,14 @@ class RestoreIssuesTest extends KnownIssueFixture {
         Map<Long, String> values = consumeValues(orders);
         assertThat(values).containsValue("first");
         assertPromise(() -> assertThat(values).doesNotContainEntry(1L, "uncommitted"));
+    }
+
+    @Test
+    void skipsNoMissingObjectInASearchByTime() {
+        PartitionId orders = putObjectBackAfterARestore(
+                partitionId -> assertThat(searchOffset(partitionId, MISSING_TIMESTAMP)).isEmpty());
+
+        assertThat(searchOffset(orders, MISSING_TIMESTAMP)).contains(1L);
     }
 
     @Test
@@ -222,12 +238,23 @@ class RestoreIssuesTest extends KnownIssueFixture {
 
     /** The object with the value "second" is missing until {@code laterSegmentCount} segments after the restore. */
     private PartitionId putObjectBackAfterARestore(int laterSegmentCount) {
+        return putObjectBackAfterARestore(orders -> {
+            for (int index = 0; index < laterSegmentCount; index++) {
+                produceValue(orders, "later");
+                cluster.flushPartition(orders, false);
+            }
+        });
+    }
+
+    private PartitionId putObjectBackAfterARestore(Consumer<PartitionId> whileMissing) {
         PartitionId orders =
                 createTopic("orders", FIRST_BROKERS, Map.of("segment.ms", "1000", "local.retention.ms", "1"));
         refuseStoreCalls(call ->
                 call.operation() == StoreCall.Operation.PUT && call.key().startsWith("metadata/"));
         for (String value : List.of("first", "second", "third")) {
-            long offset = produceValue(orders, value);
+            var record = new SimpleRecord(value.equals("second") ? MISSING_TIMESTAMP : 0, Utils.utf8(value));
+            long offset = tryProduceBatch(orders, MemoryRecords.withRecords(Compression.NONE, record))
+                    .orElseThrow();
             simulation.runUntil(() -> FIRST_BROKERS.stream()
                     .allMatch(brokerId ->
                             cluster.getBroker(brokerId).findLog(orders).getStartOffset() > offset));
@@ -243,13 +270,15 @@ class RestoreIssuesTest extends KnownIssueFixture {
         bucket.removeObject(key);
         restoreControllers();
         recoverPartitions();
-        for (int index = 0; index < laterSegmentCount; index++) {
-            produceValue(orders, "later");
-            cluster.flushPartition(orders, false);
-        }
+        whileMissing.accept(orders);
         bucket.putObject(key, content);
         runForSeconds(60);
         return orders;
+    }
+
+    private Optional<Long> searchOffset(PartitionId partitionId, long timestamp) {
+        return awaitResult(cluster.callLeader(partitionId, service -> service.listOffset(partitionId, -1, timestamp, 5_000)))
+                .map(result -> result.offset());
     }
 
     /** Restores with every broker disk, after the deletion of a group in a range of the offsets topic that is never uploaded. */

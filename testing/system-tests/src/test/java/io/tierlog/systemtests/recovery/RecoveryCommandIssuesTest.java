@@ -1,22 +1,26 @@
 package io.tierlog.systemtests.recovery;
 
-import static io.tierlog.simulatedio.ExpectedFailures.assertPromise;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tierlog.cli.cluster.NodeName;
 import io.tierlog.objectstore.ObjectStore;
-import io.tierlog.simulatedio.ExpectedFailure;
 import io.tierlog.systemtests.harness.CommandResult;
 import io.tierlog.systemtests.harness.Conditions;
 import io.tierlog.systemtests.harness.Programs;
 import io.tierlog.systemtests.harness.TestCluster;
+import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.RecordBatch;
 import org.assertj.core.api.ThrowingConsumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -67,13 +71,16 @@ class RecoveryCommandIssuesTest extends DiskSwapFixture {
         cluster.startNodes();
         clients.waitForFullIsr(PARTITION.topic());
 
-        List<String> lines = cluster.runCommand("partition", "export", "--topic", PARTITION.topic(), "--partition", "0")
-                .requireSuccess()
-                .stdout()
-                .lines()
-                .toList();
+        assertThat(exportLines()).containsExactly("committed");
 
-        assertThat(lines).containsExactly("committed");
+        // A retained tail block overlaps a segment, and has another start offset.
+        try (Stream<Path> paths = Files.walk(getDataDirectory(1).resolve("retained"))) {
+            copyWithoutFirstBatch(paths.filter(path -> path.toString().endsWith(".log"))
+                    .sorted()
+                    .findFirst()
+                    .orElseThrow());
+        }
+        assertThat(exportLines()).containsExactly("committed");
     }
 
     @Test
@@ -84,11 +91,26 @@ class RecoveryCommandIssuesTest extends DiskSwapFixture {
     }
 
     @Test
-    @ExpectedFailure("restore does not notice running brokers whose controllers accept no connection")
     void refusesARestoreWhileBrokersAcknowledgeWritesWithoutAController(@TempDir Path directory) throws Exception {
         CommandResult result = restoreBesideRunningBrokers(directory, cluster::killNodes);
 
-        assertPromise("but was: 0", () -> result.requireExitCode(1));
+        assertThat(result.requireExitCode(1).stderr()).contains("serves clients");
+    }
+
+    private static void copyWithoutFirstBatch(Path file) throws IOException {
+        byte[] content = Files.readAllBytes(file);
+        RecordBatch batch = MemoryRecords.readableRecords(ByteBuffer.wrap(content)).firstBatch();
+        Files.write(
+                file.resolveSibling("%020d-%d.log".formatted(batch.nextOffset(), batch.partitionLeaderEpoch())),
+                Arrays.copyOfRange(content, batch.sizeInBytes(), content.length));
+    }
+
+    private List<String> exportLines() throws Exception {
+        return cluster.runCommand("partition", "export", "--topic", PARTITION.topic(), "--partition", "0")
+                .requireSuccess()
+                .stdout()
+                .lines()
+                .toList();
     }
 
     private CommandResult restoreBesideRunningBrokers(Path directory, ThrowingConsumer<NodeName> controllerFault)
