@@ -23,5 +23,7 @@ cluster and reads its topics, instead of watching the directories for 30 s.
 **Cost.** A restored controller that is restarted before the others have joined needs them to run, or `override-vote-gate`. A directory
 whose voters have all been replaced since must be erased by the operator.
 
-**Remaining.** A copy from before the first start is indistinguishable from a new restore. Started while the others are down, it leads a quorum of
-its own until a broker or a snapshot in the bucket halts it, and it can keep the others at the gate until it is erased. No log is discarded.
+**A copy from before the first start** equals a new restore, and led a quorum of its own while the others were down. A controller with such a directory now lists the bucket before it starts.
+If a snapshot of its generation exists, it moves the directory aside and waits for a leader. `RestoredControllerTest.leadsNoQuorumWithACopyFromBeforeItsFirstStart` failed before that. It costs one listing, of up to 10 s.
+
+**Remaining.** If that listing fails, or the generation has written no snapshot, the copy still leads until a broker or a snapshot halts it, and it can keep the others at the gate until it is erased. No log is discarded.

@@ -3,6 +3,7 @@ package io.tierlog.controller;
 import io.tierlog.common.config.ConfigException;
 import io.tierlog.common.config.NodeConfig;
 import io.tierlog.common.io.NodeEnvironment;
+import io.tierlog.controller.bucket.MetadataBucket;
 import io.tierlog.controller.raft.MemberReport;
 import io.tierlog.controller.raft.RaftConfig;
 import io.tierlog.controller.raft.RatisConsensusLog;
@@ -15,11 +16,19 @@ import io.tierlog.runtime.system.DirectoryLock;
 import io.tierlog.runtime.system.FileSystemDisk;
 import io.tierlog.runtime.system.SystemEnvironment;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** A controller on real threads, sockets and files, with Ratis as its consensus log and S3 as its store. */
 public final class ControllerProcess implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(ControllerProcess.class);
+    private static final Duration LISTING_TIMEOUT = Duration.ofSeconds(10);
+
     private final DirectoryLock directoryLock;
     private final SystemEnvironment system;
     private final ObjectStore store;
@@ -62,6 +71,8 @@ public final class ControllerProcess implements AutoCloseable {
             ClusterMetrics.registerMetrics(environment.metrics(), process.controller);
             process.log.setAuditRecorder(process.controller::recordAction);
             process.log.setClientCounter(process.controller::getClientCount);
+            RatisConsensusLog.discardObsoleteRestore(
+                    environment.disk(), createRaftConfig(config), process::hasGenerationStarted);
             process.controller.start();
             http.setReadinessCheck(process::checkReadiness);
             return process;
@@ -110,6 +121,30 @@ public final class ControllerProcess implements AutoCloseable {
                 system;
                 log) {
             log.resignLeadership();
+        }
+    }
+
+    /** Only the bucket tells a new restore from a copy of its directory. Without an answer, the controller starts and halts later. */
+    private boolean hasGenerationStarted(byte[] initialSnapshot) {
+        try {
+            MetadataImage image =
+                    ControllerState.decodeSnapshot(initialSnapshot).image();
+            boolean hasStarted = new MetadataBucket(store)
+                            .listCluster(image.clusterId())
+                            .orTimeout(LISTING_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
+                            .join()
+                            .snapshots()
+                            .stream()
+                            .anyMatch(snapshot -> snapshot.generation() == image.generation());
+            if (hasStarted) {
+                LOG.warn(
+                        "The restored generation={} has already run on another directory; discarding this copy of its first state",
+                        image.generation());
+            }
+            return hasStarted;
+        } catch (IOException | CompletionException e) {
+            LOG.warn("Cannot check whether the restored generation has already run: {}", e.toString());
+            return false;
         }
     }
 

@@ -16,7 +16,8 @@ import java.util.function.Supplier;
 final class PropagationBarrier {
     private record DelayedReply(long round, BrokerSession session, Runnable action) {}
 
-    private record ConfirmedReply(ControllerRequest<?> change, long deadlineNanos, BrokerSession session, Runnable action) {}
+    private record ConfirmedReply(
+            ControllerRequest<?> change, long deadlineNanos, BrokerSession session, Runnable action) {}
 
     private final FailureDetector detector;
     private final RunningClock runningClock;
@@ -108,7 +109,8 @@ final class PropagationBarrier {
 
     private void releaseConfirmedReplies() {
         while (!confirmedReplies.isEmpty()
-                && (runningClock.getRunningNanos() >= confirmedReplies.getFirst().deadlineNanos()
+                && (runningClock.getRunningNanos()
+                                >= confirmedReplies.getFirst().deadlineNanos()
                         || imageSupplier.get().brokers().values().stream().noneMatch(detector::mayServeInIsolation))) {
             ConfirmedReply reply = confirmedReplies.removeFirst();
             reply.session().adjustPendingRequestCount(-1);

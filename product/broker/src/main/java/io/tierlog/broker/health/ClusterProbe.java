@@ -50,7 +50,8 @@ public final class ClusterProbe {
     }
 
     static void answerRequest(Connection connection, ByteBuf request, @Nullable UUID servedClusterId) {
-        connection.send(Unpooled.copyBoolean(servedClusterId != null && request.equals(encodeRequest(servedClusterId))));
+        connection.send(
+                Unpooled.copyBoolean(servedClusterId != null && request.equals(encodeRequest(servedClusterId))));
     }
 
     private static ByteBuf encodeRequest(UUID clusterId) {

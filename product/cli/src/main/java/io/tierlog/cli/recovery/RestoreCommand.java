@@ -73,7 +73,8 @@ public final class RestoreCommand extends BaseCommand {
                 localRestore != null ? localRestore.openStore(config) : S3ObjectStore.create(config, new Metrics())) {
             report = dryRun
                     ? ClusterRestorer.previewRestore(store, clusterId)
-                    : ClusterRestorer.restoreController(config, store, clusterId, localRestore != null ? null : ClusterProbe::probeBroker);
+                    : ClusterRestorer.restoreController(
+                            config, store, clusterId, localRestore != null ? null : ClusterProbe::probeBroker);
         }
         printResult(report, formatReport(report, config));
     }

@@ -137,13 +137,17 @@ final class RaftDirectory {
 
     /** Moves the present files to {@code quorum.discarded}, and starts an empty directory with {@code identity}. */
     void replaceIdentity(Identity identity) throws IOException {
+        discardFiles();
+        disk.createDirectoriesDurably(quorumDirectory);
+        writeIdentity(identity);
+    }
+
+    void discardFiles() throws IOException {
         if (disk.exists(quorumDirectory)) {
             Path discardedDirectory = dataDirectory.resolve("quorum.discarded");
             FileUtils.deleteFully(discardedDirectory);
             disk.rename(quorumDirectory, discardedDirectory);
         }
-        disk.createDirectoriesDurably(quorumDirectory);
-        writeIdentity(identity);
     }
 
     void writeIdentity(Identity identity) throws IOException {

@@ -18,6 +18,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.IntSupplier;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -71,6 +72,15 @@ public final class RatisConsensusLog implements ConsensusLog, AutoCloseable {
         SortedMap<Integer, Endpoint> addresses = new TreeMap<>();
         addresses.put(config.nodeId(), config.getOwnAddress());
         new RaftDirectory(disk, config.dataDirectory()).formatDirectory(config.nodeId(), addresses, snapshot);
+    }
+
+    /** Discards a directory of {@link #formatSoleMember} on which no member has run, if {@code isObsolete} accepts its snapshot. */
+    public static void discardObsoleteRestore(Disk disk, RaftConfig config, Predicate<byte[]> isObsolete)
+            throws IOException {
+        RaftDirectory directory = new RaftDirectory(disk, config.dataDirectory());
+        if (directory.isNewlyRestored() && isObsolete.test(disk.readFile(directory.getInitialSnapshotPath()))) {
+            directory.discardFiles();
+        }
     }
 
     /** Throws if the directory would be refused by a format. */

@@ -35,7 +35,8 @@ public final class ClusterRestorer {
 
     /** Returns whether the process at the address of a broker serves a cluster. */
     public interface BrokerProbe {
-        CompletableFuture<Boolean> probeBroker(Network network, EventLoop loop, BrokerRegistration broker, UUID clusterId);
+        CompletableFuture<Boolean> probeBroker(
+                Network network, EventLoop loop, BrokerRegistration broker, UUID clusterId);
     }
 
     private ClusterRestorer() {}
@@ -46,7 +47,8 @@ public final class ClusterRestorer {
      *
      * @param brokerProbe null if the caller knows that no broker runs
      */
-    public static RestoreReport restoreController(NodeConfig config, ObjectStore store, @Nullable UUID clusterId, @Nullable BrokerProbe brokerProbe)
+    public static RestoreReport restoreController(
+            NodeConfig config, ObjectStore store, @Nullable UUID clusterId, @Nullable BrokerProbe brokerProbe)
             throws IOException, InterruptedException {
         ControllerProcess.requireUnusedDirectory(config);
         UUID selectedId = selectCluster(new MetadataBucket(store), clusterId);

@@ -170,8 +170,7 @@ final class DetachedSegments {
     }
 
     /** The placeholder names the damaged object if there is one. It ends at the next object, damaged or not. */
-    private RemoteSegment createPlaceholder(
-            RemoteLog log, ControllerRequest.AttachSegments request) {
+    private RemoteSegment createPlaceholder(RemoteLog log, ControllerRequest.AttachSegments request) {
 
         OpenUpload object = log.detachedSegments().stream()
                 .filter(segment -> segment.startOffset() == log.endOffset())

@@ -125,8 +125,8 @@ class RestoreIssuesTest extends KnownIssueFixture {
 
     @Test
     void skipsNoMissingObjectInASearchByTime() {
-        PartitionId orders = putObjectBackAfterARestore(
-                partitionId -> assertThat(searchOffset(partitionId, MISSING_TIMESTAMP)).isEmpty());
+        PartitionId orders = putObjectBackAfterARestore(partitionId ->
+                assertThat(searchOffset(partitionId, MISSING_TIMESTAMP)).isEmpty());
 
         assertThat(searchOffset(orders, MISSING_TIMESTAMP)).contains(1L);
     }
@@ -277,7 +277,8 @@ class RestoreIssuesTest extends KnownIssueFixture {
     }
 
     private Optional<Long> searchOffset(PartitionId partitionId, long timestamp) {
-        return awaitResult(cluster.callLeader(partitionId, service -> service.listOffset(partitionId, -1, timestamp, 5_000)))
+        return awaitResult(cluster.callLeader(
+                        partitionId, service -> service.listOffset(partitionId, -1, timestamp, 5_000)))
                 .map(result -> result.offset());
     }
 

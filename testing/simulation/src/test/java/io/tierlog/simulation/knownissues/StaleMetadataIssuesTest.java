@@ -50,7 +50,8 @@ class StaleMetadataIssuesTest extends KnownIssueFixture {
     }
 
     @Test
-    @ExpectedFailure("A majority of the brokers takes its isolation for a lost quorum, and keeps serving a deleted topic")
+    @ExpectedFailure(
+            "A majority of the brokers takes its isolation for a lost quorum, and keeps serving a deleted topic")
     void acknowledgesNoRecordIntoADeletedTopicOnAnIsolatedMajority() {
         PartitionId orders = createTopic("orders", FIRST_BROKERS, LOCAL_ACK);
         produceValue(orders, "first");

@@ -99,7 +99,8 @@ class RecoveryCommandIssuesTest extends DiskSwapFixture {
 
     private static void copyWithoutFirstBatch(Path file) throws IOException {
         byte[] content = Files.readAllBytes(file);
-        RecordBatch batch = MemoryRecords.readableRecords(ByteBuffer.wrap(content)).firstBatch();
+        RecordBatch batch =
+                MemoryRecords.readableRecords(ByteBuffer.wrap(content)).firstBatch();
         Files.write(
                 file.resolveSibling("%020d-%d.log".formatted(batch.nextOffset(), batch.partitionLeaderEpoch())),
                 Arrays.copyOfRange(content, batch.sizeInBytes(), content.length));

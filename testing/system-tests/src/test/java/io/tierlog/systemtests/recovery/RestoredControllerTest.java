@@ -3,12 +3,14 @@ package io.tierlog.systemtests.recovery;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tierlog.cli.cluster.NodeName;
+import io.tierlog.systemtests.harness.BucketSnapshots;
 import io.tierlog.systemtests.harness.Conditions;
 import io.tierlog.systemtests.harness.Programs;
 import io.tierlog.systemtests.harness.TestCluster;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.regex.Pattern;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -59,6 +61,42 @@ class RestoredControllerTest {
             assertThat(getDataDirectory(NodeName.nameController(nodeId)).resolve("quorum.discarded"))
                     .doesNotExist();
         }
+    }
+
+    @Test
+    void leadsNoQuorumWithACopyFromBeforeItsFirstStart() throws Exception {
+        cluster.start().createTopic(new NewTopic("events", 1, (short) 1));
+        cluster.flushAndStop();
+        cluster.eraseNodes(cluster.listNodes(NodeName.Kind.CONTROLLER));
+        RecoveryData.restoreCluster(cluster).requireSuccess();
+        Path oldDisk = getDataDirectory(RESTORED).resolveSibling("backup");
+        Programs.runProgram("", "cp", "-a", getDataDirectory(RESTORED).toString(), oldDisk.toString())
+                .requireSuccess();
+        cluster.startNodes();
+        cluster.getClients().createTopic(new NewTopic("later", 1, (short) 1));
+        BucketSnapshots.waitForTopic(cluster, "later");
+        Conditions.waitUntil(
+                "the others have joined",
+                () -> cluster.getClients().fetchStatus().healthy());
+        cluster.killNodes();
+        cluster.eraseNodes(RESTORED);
+        Files.move(oldDisk, getDataDirectory(RESTORED));
+        Path logFile = cluster.getDirectory().getNode(RESTORED).getLogFile();
+        int logLength = Files.readString(logFile).length();
+        cluster.startNodes(NodeName.STORE);
+
+        cluster.launchNodes(RESTORED);
+
+        Pattern outcome = Pattern.compile("generation=1 in term|waits for a leader to join");
+        Conditions.waitUntil(
+                "the controller leads or waits",
+                () -> outcome.matcher(Files.readString(logFile)).find(logLength));
+        assertThat(Files.readString(logFile).substring(logLength)).doesNotContain("generation=1 in term");
+        cluster.startNodes();
+        Conditions.waitUntil(
+                "every controller has caught up",
+                () -> cluster.getClients().fetchStatus().healthy());
+        assertThat(cluster.getClients().getAdmin().listTopics().names().get()).contains("events", "later");
     }
 
     private Path getDataDirectory(NodeName node) {
