@@ -76,14 +76,15 @@ final class BackgroundRequests {
     }
 
     /** Returns the response to the heap buffer {@code frame}. A failure means that the connection must be closed. */
-    CompletableFuture<Response> submitRequest(ClientConnection connection, Permissions permissions, ByteBuffer frame) {
+    CompletableFuture<Response> submitRequest(
+            ClientConnection connection, Permissions permissions, ByteBuffer frame, Runnable appliedListener) {
         if (queuedBytes.addAndGet(frame.capacity()) > maxQueuedBytes) {
             queuedBytes.addAndGet(-frame.capacity());
             return CompletableFuture.failedFuture(new InvalidRequestException(
                     "The large requests that wait would exceed maxQueuedBytes=" + maxQueuedBytes));
         }
-        QueuedRequest request = new QueuedRequest(
-                connection, permissions, frame, connection.createAppliedListener(), new CompletableFuture<>());
+        QueuedRequest request =
+                new QueuedRequest(connection, permissions, frame, appliedListener, new CompletableFuture<>());
         loop.execute(() -> {
             queue.add(request);
             startRequests();

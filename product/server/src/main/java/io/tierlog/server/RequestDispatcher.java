@@ -119,7 +119,8 @@ final class RequestDispatcher implements RequestProcessor {
         return new BackgroundExchange(
                 connection,
                 metadata.getEventLoop(),
-                queue.submitRequest(connection, Objects.requireNonNull(permissions), frame));
+                queue.submitRequest(
+                        connection, Objects.requireNonNull(permissions), frame, connection.createAppliedListener()));
     }
 
     private Exchange createExchange(RequestContext context, AbstractRequest request) {

@@ -26,9 +26,10 @@ class BackgroundRequestsTest {
 
         for (int round = 0; round < 2; round++) {
             for (int count = 0; count < queueMib / 8; count++) {
-                assertThat(queue.submitRequest(null, null, largest)).isNotDone();
+                assertThat(queue.submitRequest(null, null, largest, () -> {})).isNotDone();
             }
-            assertThat(queue.submitRequest(null, null, ByteBuffer.allocate(1)).exceptionNow())
+            assertThat(queue.submitRequest(null, null, ByteBuffer.allocate(1), () -> {})
+                            .exceptionNow())
                     .hasMessageContaining("maxQueuedBytes");
             simulation.runFor(Duration.ofSeconds(1));
         }
