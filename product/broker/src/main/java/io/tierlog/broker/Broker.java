@@ -248,7 +248,8 @@ public final class Broker {
                                 metadataClient,
                                 shard.getReplicas().stream()
                                         .map(Replica::getServedPartition)
-                                        .toList())))
+                                        .toList(),
+                                partitionId -> shard.getReplica(partitionId).requireWriter(-1))))
                         .toArray(CompletableFuture<?>[]::new))
                 .thenCompose(ignored -> metadataClient.requestShutdown())
                 .thenRun(() -> handover.complete(null));

@@ -273,6 +273,17 @@ public final class PartitionWriter implements PartitionTransactions.Writer {
         admission.stopWrites();
     }
 
+    /** Refuses new batches for {@code duration}, so that a handover finds none in progress. */
+    public void drainWrites(Duration duration) {
+        admission.setDraining(true);
+        loop.schedule(duration, () -> admission.setDraining(false));
+    }
+
+    /** Returns whether every appended batch is committed and answered. */
+    public boolean isDrained() {
+        return !hasWaitingAppends() && log.getHighWatermark() >= log.getEndOffset();
+    }
+
     public void onMetadataChanged() {
 
         tailCursor.updateMetadata(partition.getRemoteLog(), isRemoteAckEnabled());

@@ -12,6 +12,7 @@ import java.util.PriorityQueue;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.apache.kafka.common.protocol.Errors;
+import org.jspecify.annotations.Nullable;
 
 /** The answers of one partition's leader that wait until records are in the bucket. Owned by the shard's event loop. */
 final class RemoteAcknowledgements {
@@ -20,6 +21,9 @@ final class RemoteAcknowledgements {
 
     /** With faster uploads, the listener's memory limits a burst. A refusal would reorder the records of producers that are not idempotent. */
     private static final long SLOW_UPLOAD_NANOS = Duration.ofSeconds(2).toNanos();
+
+    private static final long MAX_SNAPSHOT_WAIT_TICK_COUNT =
+            Duration.ofSeconds(5).dividedBy(TickQueue.TICK_INTERVAL);
 
     /** The estimated memory of a waiting request besides its batch. */
     private static final int REQUEST_OVERHEAD_BYTES = 512;
@@ -40,6 +44,7 @@ final class RemoteAcknowledgements {
             new PriorityQueue<>(1, Comparator.comparingLong(Waiter::endOffset).thenComparingLong(Waiter::arrivalIndex));
     private long arrivalCount;
     private long tickCount;
+    private long snapshotWaitTickCount;
 
     RemoteAcknowledgements(ServedPartition partition, LocalLog log, TailCursor cursor) {
         this.partition = partition;
@@ -51,7 +56,7 @@ final class RemoteAcknowledgements {
 
     /** Throws a retriable refusal if a new batch could not be acknowledged soon. */
     void requireCapacity() {
-        String stallReason = cursor.findStallReason();
+        String stallReason = findStallReason();
         if (stallReason != null
                 || (cursor.changeWaitingBytes(0) >= MAX_SHARD_BYTES && cursor.isUploadBlockedFor(SLOW_UPLOAD_NANOS))) {
             throw new RequestException(
@@ -94,7 +99,10 @@ final class RemoteAcknowledgements {
     /** Ends the waits that have timed out. A stall ends all, because each delays the later responses on its connection. */
     void onTick() {
         tickCount++;
-        boolean isStalled = hasWaiters() && cursor.findStallReason() != null;
+        if (hasWaiters()) {
+            snapshotWaitTickCount = awaitsSnapshot() ? snapshotWaitTickCount + 1 : 0;
+        }
+        boolean isStalled = hasWaiters() && findStallReason() != null;
         Predicate<Waiter> isExpired = waiter -> isStalled || waiter.deadlineTick() <= tickCount;
         if (hasWaiters() && waiters.stream().anyMatch(isExpired)) {
             failWaiters(
@@ -104,6 +112,21 @@ final class RemoteAcknowledgements {
                             "The batch for %s is appended, but has not reached the object store in time"
                                     .formatted(partition)));
         }
+    }
+
+    private @Nullable String findStallReason() {
+        String reason = cursor.findStallReason();
+        if (snapshotWaitTickCount > 0 && !awaitsSnapshot()) {
+            snapshotWaitTickCount = 0;
+        }
+        return reason == null && snapshotWaitTickCount > MAX_SNAPSHOT_WAIT_TICK_COUNT
+                ? "the controllers have not stored its metadata in the object store"
+                : reason;
+    }
+
+    /** Until then no record counts as stored, and the uploader, which has nothing to write, reports no stall. */
+    private boolean awaitsSnapshot() {
+        return !cursor.isInBucket(0);
     }
 
     /** Fails the waiters whose records are not below {@code offset}. */

@@ -34,6 +34,7 @@ final class WriteAdmission {
 
     private boolean writesStopped;
     private long writeStopEndNanos;
+    private boolean draining;
 
     WriteAdmission(
             Clock clock,
@@ -63,6 +64,9 @@ final class WriteAdmission {
     /** Returns how long to throttle the producer of a new batch, or throws if the batch must not be appended. */
     int admitBatch(int sizeBytes, long offsetCount) {
         checkNotStopped();
+        if (draining) {
+            throw partition.createNotLeaderException();
+        }
         boolean hasSpace = diskBudget.checkSpace(sizeBytes);
         int delayMs = tiering.getWriteDelayMs(leader.getDiskPressure(), sizeBytes);
         if (!hasSpace) {
@@ -101,6 +105,11 @@ final class WriteAdmission {
     void stopWrites() {
         writesStopped = true;
         writeStopEndNanos = clock.getMonotonicNanos() + WRITE_STOP_DURATION.toNanos();
+    }
+
+    /** Sets whether new batches are referred to the next leader. */
+    void setDraining(boolean isDraining) {
+        draining = isDraining;
     }
 
     /** Called when the high watermark advances or the leadership ends. */

@@ -1,0 +1,84 @@
+package io.tierlog.simulation.knownissues;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.netty.buffer.Unpooled;
+import io.tierlog.broker.write.AppendCallback;
+import io.tierlog.common.PartitionId;
+import io.tierlog.metadata.rpc.ControllerRequest;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Writes that are in progress at a graceful stop, or that wait for a snapshot. */
+class InterruptedWriteTest extends KnownIssueFixture {
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void storesExactlyTheAcknowledgedRecordsDuringAGracefulStop(boolean waitsForIsr) {
+        store.setLatency(Duration.ofMillis(30), Duration.ofMillis(30));
+        PartitionId orders = createTopic("orders", FIRST_BROKERS, REMOTE_ACK);
+        var connection = cluster.connectToLeader(orders);
+        Map<String, CompletableFuture<Long>> writes = new LinkedHashMap<>();
+
+        for (int index = 0; index < 400; index++) {
+            if (index == 200) {
+                cluster.getBroker(1).stopGracefully();
+            }
+            writes.put("value-" + index, sendBatch(connection, orders, createBatch("value-" + index), waitsForIsr));
+            simulation.runFor(Duration.ofNanos(500_000));
+        }
+        runForSeconds(10);
+
+        List<String> acknowledgedValues = new ArrayList<>(writes.keySet());
+        acknowledgedValues.removeIf(value -> writes.get(value).isCompletedExceptionally());
+        assertThat(acknowledgedValues).hasSizeGreaterThan(100);
+        assertThat(getState(orders).leaderId()).isNotEqualTo(1);
+        assertThat(consumeValues(orders).values()).containsExactlyElementsOf(acknowledgedValues);
+    }
+
+    @Test
+    void refusesWritesToATopicThatWasCreatedDuringAStoreOutage() {
+        produceValue(createTopic("earlier", FIRST_BROKERS, REMOTE_ACK), "first");
+        runForSeconds(5);
+        refuseStoreCalls(_ -> true);
+        cluster.sendToController(new ControllerRequest.CreateTopic(
+                "orders", -1, -1, List.of(FIRST_BROKERS), new TreeMap<>(REMOTE_ACK), false));
+        runForSeconds(1);
+        PartitionId orders =
+                new PartitionId(cluster.getImage().getTopic("orders").topicId(), 0);
+
+        CompletableFuture<Long> write = sendWithLongTimeout(orders, "first");
+        runForSeconds(7);
+        assertThat(write).isCompletedExceptionally();
+        CompletableFuture<Long> retry = sendWithLongTimeout(orders, "first");
+        runForSeconds(1);
+        assertThat(retry).isCompletedExceptionally();
+
+        store.clearFaults();
+        assertThat(produceValue(orders, "second")).isEqualTo(1);
+    }
+
+    private CompletableFuture<Long> sendWithLongTimeout(PartitionId partitionId, String value) {
+        return cluster.connectToLeader(partitionId)
+                .callBroker(
+                        service -> {
+                            CompletableFuture<Long> result = new CompletableFuture<>();
+                            service.appendBatch(
+                                    partitionId,
+                                    -1,
+                                    Unpooled.copiedBuffer(createBatch(value).buffer()),
+                                    true,
+                                    30_000,
+                                    AppendCallback.completeFuture(result));
+                            return result;
+                        },
+                        Duration.ofMinutes(1));
+    }
+}
