@@ -7,6 +7,7 @@
 **Cause.** `acks=all` was answered before the bucket had the record, unless a topic set `remote.ack.enable`.
 
 **Fix.** That setting is on unless a topic or the controllers' `default.remote.ack.enable` turns it off. The metadata stores the default, and a controller's first entry applies its own to every topic that never chose.
+A change that affects existing topics is an audit event, which an independent tester (a model) of the operator's tools found missing.
 That entry precedes every broker's session, so it covers an upgrade and a restore. `__consumer_offsets` does not follow it, because its coordinators choose which answers wait.
 
 **Test.** `LostTailIssuesTest.keepsAnAcknowledgedRecordAfterTheLossOfEveryDisk`, `RestoreIssuesTest.knowsEveryTopicThatHasAcknowledgedARecord` and `TransactionIssuesTest.keepsATransactionAtomicAcrossALostTail` were

@@ -75,7 +75,7 @@ final class ActiveController implements BucketJobs.Host {
     private final BucketJobs.Factory bucketJobsFactory;
     private final Owner owner;
     private final long term;
-    private final boolean remoteAckDefault;
+    private final ControllerConfig config;
     private final ScopedLoop loop;
     private final FailureDetector detector;
     private final ReaderRegistry readers;
@@ -108,7 +108,7 @@ final class ActiveController implements BucketJobs.Host {
         this.bucketJobsFactory = bucketJobsFactory;
         this.owner = owner;
         this.term = term;
-        this.remoteAckDefault = config.remoteAckDefault();
+        this.config = config;
         this.loop = new ScopedLoop(controllerLoop);
         this.detector = new FailureDetector(config, runningClock, this::getImage);
         this.recentChanges = new RecentChanges(owner.getState().image().clusterTimeMs());
@@ -316,13 +316,8 @@ final class ActiveController implements BucketJobs.Host {
     /** It precedes every session, so no broker acknowledges a write under the default of an older release or snapshot. */
     private void decideFirstEntry(EntryBuilder entry) {
         formatCluster(entry);
-        if (entry.getImage().remoteAckDefault() != remoteAckDefault
-                && !entry.getImage().topics().isEmpty()) {
-            LOG.warn(
-                    "Applying default.remote.ack.enable={} of this controller to the topics that do not set remote.ack.enable",
-                    remoteAckDefault);
-        }
-        entry.setRemoteAckDefault(remoteAckDefault);
+        entry.setRemoteAckDefault(
+                config.remoteAckDefault(), config.listenAddress().host());
     }
 
     /** The wall clock gives a new cluster's time its origin, for display. Ages are differences, so a wrong one is harmless. */

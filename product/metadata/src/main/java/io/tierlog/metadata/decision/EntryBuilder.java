@@ -11,6 +11,8 @@ import io.tierlog.metadata.MetadataImage;
 import io.tierlog.metadata.MetadataLimits;
 import io.tierlog.metadata.MetadataRecord;
 import io.tierlog.metadata.RemoteSegment;
+import io.tierlog.metadata.access.AuditAction;
+import io.tierlog.metadata.access.Requester;
 import io.tierlog.metadata.rpc.BrokerStart;
 import io.tierlog.metadata.rpc.ControllerRequest;
 import io.tierlog.metadata.rpc.ControllerRequest.ProducerIdBlock;
@@ -214,10 +216,19 @@ public final class EntryBuilder {
         }
     }
 
-    /** Sets {@link MetadataImage#remoteAckDefault}. */
-    public void setRemoteAckDefault(boolean enabled) {
+    /** Sets {@link MetadataImage#remoteAckDefault} to the value of the controller on {@code host}. A cluster without topics records no audit event. */
+    public void setRemoteAckDefault(boolean enabled, String host) {
         if (getImage().remoteAckDefault() != enabled) {
             entry.addRecord(new MetadataRecord.RemoteAckDefaultChanged(enabled));
+            if (!getImage().topics().isEmpty()) {
+                audit.recordActions(List.of(new AuditAction(
+                        Requester.createForNode(host),
+                        "AlterClusterSettings",
+                        "cluster",
+                        false,
+                        "default.remote.ack.enable=" + !enabled,
+                        "default.remote.ack.enable=" + enabled)));
+            }
             if (!enabled) {
                 getTailDecisions().requireSeals();
             }

@@ -75,6 +75,20 @@ class RemoteAckDefaultTest extends KnownIssueFixture {
         simulation.runUntil(() -> !cluster.getImage().hasRemoteAcknowledgements());
     }
 
+    @Test
+    void recordsAChangeForExistingTopicsInTheAuditLog() {
+        createTopic("orders", FIRST_BROKERS, Map.of());
+        restartControllers(true);
+
+        restartControllers(false);
+
+        assertThat(cluster.getImage().auditLog().events())
+                .filteredOn(event -> event.action().operation().equals("AlterClusterSettings"))
+                .map(event ->
+                        event.action().oldValue() + " -> " + event.action().newValue())
+                .containsExactly("default.remote.ack.enable=true -> default.remote.ack.enable=false");
+    }
+
     private void restartControllers(boolean remoteAckDefault) {
         cluster.getControllers().getNodes().forEach(SimulatedNode::crash);
         cluster.getControllers().setRemoteAckDefault(remoteAckDefault);

@@ -76,6 +76,18 @@ class RemoteAvailabilityTest extends KnownIssueFixture {
     }
 
     @Test
+    void acknowledgesWithinTwoSecondsAfterTheLeaderHangs() {
+        long startNanos = simulation.getNowNanos();
+        getNode(1).pause();
+        simulation.runUntil(() -> getState(orders).leaderId() != 1);
+        int leaderId = getState(orders).leaderId();
+
+        assertThat(retryCall(() -> sendBatch(cluster.connectToBroker(leaderId), orders, createBatch("second"), true)))
+                .contains(1L);
+        assertThat(Duration.ofNanos(simulation.getNowNanos() - startNanos)).isLessThan(Duration.ofSeconds(2));
+    }
+
+    @Test
     void acknowledgesWithinTwoSecondsAfterTheLeaderIsKilledWhileASnapshotIsDue() {
         killBrokers(List.of(4));
         runForSeconds(1);
