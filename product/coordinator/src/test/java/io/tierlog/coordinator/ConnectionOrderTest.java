@@ -130,14 +130,16 @@ class ConnectionOrderTest {
     }
 
     @Test
-    void acceptsTheRetryOfTheFirstOffsetAfterAnAbort() {
+    void refusesOnlyTheFirstOffsetAfterAnAbortWithoutOffsets() {
         FakeProducer producer = new FakeProducer(broker, "writer");
         producer.usesKip890 = false;
         producer.addOffsetsPartition().stageOffset("billing", 5).endTransaction(false);
+        producer.addOffsetsPartition().stageOffset("billing", 6).endTransaction(false);
+        producer.addOffsetsPartition().endTransaction(false);
         producer.addOffsetsPartition();
 
         assertThat(broker.awaitRefusal(producer.sendOffset("billing", 0, 7)))
-                .isEqualTo(Errors.COORDINATOR_LOAD_IN_PROGRESS);
+                .isEqualTo(Errors.UNKNOWN_TOPIC_OR_PARTITION);
         producer.stageOffset("billing", 7).endTransaction(true);
         broker.runFor(1000);
 
