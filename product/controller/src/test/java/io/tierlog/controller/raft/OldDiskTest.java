@@ -1,8 +1,10 @@
 package io.tierlog.controller.raft;
 
+import static io.tierlog.simulatedio.ExpectedFailures.assertPromise;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tierlog.controller.raft.MemberReport.Role;
+import io.tierlog.simulatedio.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -47,6 +49,24 @@ class OldDiskTest extends QuorumFixture {
         Files.delete(listFiles(restoredNode, "raft-meta.conf").getFirst());
 
         assertRecoveryWithFirstNodeStartedAlone();
+    }
+
+    @Test
+    @ExpectedFailure("A copy of a restored controller from before its first start leads a quorum of its own")
+    void diskFromBeforeTheFirstStartElectsNobody() throws Exception {
+        RaftTestNode restoredNode = formatRestoredNode();
+        restoredNode.copyDiskTo(directory.resolve("copy"));
+        restoredNode.start();
+        growAndStopQuorum();
+        restoredNode.restoreDiskFrom(directory.resolve("copy"));
+
+        restoredNode.start();
+
+        // Under load, the election can take longer than assertNoLeaderIsElected waits.
+        long deadlineNanos = System.nanoTime() + Duration.ofSeconds(30).toNanos();
+        waitUntil(() -> restoredNode.isLeader() || System.nanoTime() - deadlineNanos > 0);
+        assertPromise(
+                () -> assertThat(restoredNode.isLeader()).as("the copy leads").isFalse());
     }
 
     /** Nothing distinguishes this copy from a new restore, so it leads a quorum of its own until the operator erases it. */

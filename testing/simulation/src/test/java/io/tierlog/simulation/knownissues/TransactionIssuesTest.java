@@ -1,10 +1,12 @@
 package io.tierlog.simulation.knownissues;
 
+import static io.tierlog.simulatedio.ExpectedFailures.assertPromise;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tierlog.common.PartitionId;
 import io.tierlog.metadata.rpc.ControllerRequest;
 import io.tierlog.objectformat.ObjectKeys;
+import io.tierlog.simulatedio.ExpectedFailure;
 import io.tierlog.simulatedio.StoreFault;
 import io.tierlog.simulation.client.ScriptedTransactions;
 import io.tierlog.simulation.client.TransactionHistory.Transaction;
@@ -316,6 +318,29 @@ class TransactionIssuesTest extends KnownIssueFixture {
         recoverPartitions();
 
         assertThat(commitTransaction(transaction)).isFalse();
+    }
+
+    @Test
+    @ExpectedFailure(
+            "A restore lacks an abort that was delivered after remote.ack.enable was switched off in the same store outage")
+    void commitsNoTransactionThatWasAbortedBeforeARestoreRevertedTheSetting() {
+        PartitionId orders = createTopic("orders", LAST_BROKERS, REMOTE_ACK);
+        producer = transactions.startProducer(true, LONG_TIMEOUT);
+        Transaction transaction = writeTransaction(orders);
+        runForSeconds(5);
+        store.setOutage(true);
+        changeSettings(orders, LOCAL_ACK);
+        cluster.callLeader(orders, service -> service.abortTransaction(orders, producer.getProducer()));
+        runForSeconds(20);
+        assertThat(listFirstOpenOffsets(orders)).doesNotContainValue(0L);
+        eraseBrokers(ALL_BROKERS);
+        restoreControllers();
+        recoverPartitions();
+
+        boolean acknowledged = commitTransaction(transaction);
+
+        assertPromise(
+                () -> assertThat(acknowledged).as("the commit is acknowledged").isFalse());
     }
 
     @Test

@@ -1,10 +1,12 @@
 package io.tierlog.systemtests.scenarios;
 
+import static io.tierlog.simulatedio.ExpectedFailures.assertPromise;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tierlog.cli.cluster.NodeName;
 import io.tierlog.server.status.ClusterStatus;
+import io.tierlog.simulatedio.ExpectedFailure;
 import io.tierlog.systemtests.harness.CommittedReader;
 import io.tierlog.systemtests.harness.Conditions;
 import io.tierlog.systemtests.harness.Programs;
@@ -129,6 +131,28 @@ class ReaderTest {
         CLUSTER.killNodes(NodeName.nameBroker(3));
         try {
             assertThat(readers.getOffset(partition, OffsetSpec.latest())).isEqualTo(2);
+        } finally {
+            CLUSTER.startNodes();
+        }
+    }
+
+    @Test
+    @ExpectedFailure("Without a leader, a reader answers the uploaded end as the latest offset")
+    void reportsNoLatestOffsetBelowOneOfAStoppedLeader() throws Exception {
+        TopicPartition partition = new TopicPartition("stopped-leader", 0);
+        clients.createTopic(new NewTopic(partition.topic(), Map.of(0, List.of(3))));
+        clients.produceValues(partition, List.of("first"));
+        clients.flushTopic(partition.topic());
+        // A query of the latest offset would make the leader upload its open segment.
+        Conditions.waitUntil(
+                "the reader knows the topic", () -> readers.getOffset(partition, OffsetSpec.earliest()) == 0);
+        clients.produceValues(partition, List.of("second"));
+        assertThat(clients.getOffset(partition, OffsetSpec.latest())).isEqualTo(2);
+
+        CLUSTER.killNodes(NodeName.nameBroker(3));
+        try {
+            long offset = readers.getOffset(partition, OffsetSpec.latest());
+            assertPromise(() -> assertThat(offset).isEqualTo(2));
         } finally {
             CLUSTER.startNodes();
         }
