@@ -11,4 +11,7 @@ group offsets were gone, and a committed transaction was aborted in it.
 
 **Cost.** If such a topic never returns, a producer with a pending marker for it waits until `enable-deletion`.
 
-**Remains.** A broker that first starts after `enable-deletion` brings its topic back without that state.
+**After `enable-deletion`.** A broker that first started later still brought its topic back without the offsets. They are now kept for as long as a broker of the snapshot has neither started nor been unregistered
+(`MetadataImage.mayRegainTopic`). `RestoreIssuesTest.keepsTheOffsetsOfATopicWhoseBrokersStartAfterDeletionIsEnabled` failed before that. Meanwhile the offsets of topics that were created and purged since the restore keep their memory.
+
+**Remains.** The offsets are still dropped if only brokers that the snapshot lacks know the topic: nothing shows that they exist. A pending marker is dropped at `enable-deletion`, because its producer would otherwise wait for a broker that may never return.

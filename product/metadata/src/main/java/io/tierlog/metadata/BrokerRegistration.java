@@ -57,6 +57,13 @@ public record BrokerRegistration(
         return copyRegistration(status, drained, cause);
     }
 
+    /** The {@code startId} of a broker that has not registered since a restore. It matches no process. */
+    public static final UUID NO_START_ID = new UUID(0, 0);
+
+    public boolean awaitsRegistration() {
+        return startId.equals(NO_START_ID);
+    }
+
     public boolean isDemoted() {
         return demotionCause != null;
     }

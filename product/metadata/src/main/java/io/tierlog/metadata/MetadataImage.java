@@ -217,6 +217,14 @@ public record MetadataImage(
                 || (restoreState != null && restoreState.topicIds().contains(topicId) && !topics.containsKey(topicId));
     }
 
+    /** Like the negation of {@link #isAbsenceFinal}, but also true after deletion is enabled, while a restored broker has not started. */
+    public boolean mayRegainTopic(UUID topicId) {
+        return !isAbsenceFinal(topicId)
+                || (restoreState != null
+                        && brokers.values().stream().anyMatch(BrokerRegistration::awaitsRegistration)
+                        && !restoreState.topicIds().contains(topicId));
+    }
+
     public @Nullable Topic getTopic(String name) {
         UUID topicId = topicIdsByName.get(name);
         return topicId == null ? null : topics.get(topicId);

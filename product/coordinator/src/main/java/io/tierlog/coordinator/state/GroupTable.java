@@ -95,7 +95,7 @@ public final class GroupTable implements GroupCheckpointer.Source {
         MetadataImage image = imageSupplier.get();
         // A deleted topic keeps its offsets until the purge.
         Set<UUID> deletedTopicIds = committedTopicIds.stream()
-                .filter(topicId -> image.getTopic(topicId) == null && image.isAbsenceFinal(topicId))
+                .filter(topicId -> image.getTopic(topicId) == null && !image.mayRegainTopic(topicId))
                 .collect(Collectors.toSet());
         if (!deletedTopicIds.isEmpty()) {
             committedTopicIds.removeAll(deletedTopicIds);

@@ -295,7 +295,7 @@ public final class StagedOffsets implements TransactionParticipant.Log {
                 timeSupplier.getAsLong(),
                 staged.offsets().stream()
                         .filter(offset -> image.getPartition(offset.partitionId()) != null
-                                || !image.isAbsenceFinal(offset.partitionId().topicId()))
+                                || image.mayRegainTopic(offset.partitionId().topicId()))
                         .toList());
         table.applyCommit(commit);
         log.writeRecord(commit);

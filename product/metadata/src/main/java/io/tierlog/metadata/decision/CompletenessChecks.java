@@ -98,6 +98,6 @@ final class CompletenessChecks {
 
     private boolean isAwaited(int brokerId) {
         BrokerRegistration broker = entry.getImage().getBroker(brokerId);
-        return broker != null && broker.startId().equals(Restoration.NO_START_ID);
+        return broker != null && broker.awaitsRegistration();
     }
 }

@@ -17,7 +17,6 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.UUID;
 import org.pcollections.TreePMap;
 
 /** Turns a snapshot from the bucket into the first image of a new generation. */
@@ -27,9 +26,6 @@ public final class Restoration {
 
     /** The number of low bits of a producer id that count allocations; the bits above them hold the generation. */
     private static final int PRODUCER_ID_COUNTER_BITS = 48;
-
-    /** Matches no process, so that every broker registers again. */
-    public static final UUID NO_START_ID = new UUID(0, 0);
 
     private Restoration() {}
 
@@ -79,7 +75,7 @@ public final class Restoration {
         return new BrokerRegistration(
                 broker.brokerId(),
                 broker.brokerEpoch(),
-                NO_START_ID,
+                BrokerRegistration.NO_START_ID,
                 broker.directoryId(),
                 broker.clientAddress(),
                 broker.externalAddress(),

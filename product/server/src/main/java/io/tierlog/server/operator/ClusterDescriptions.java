@@ -8,7 +8,6 @@ import io.tierlog.metadata.PartitionState;
 import io.tierlog.metadata.RemoteLog;
 import io.tierlog.metadata.RemoteSegment;
 import io.tierlog.metadata.Topic;
-import io.tierlog.metadata.decision.Restoration;
 import io.tierlog.metadata.wire.ReaderRegistration;
 import io.tierlog.server.api.ShardMetadata;
 import java.util.Comparator;
@@ -59,7 +58,7 @@ public final class ClusterDescriptions {
                                 broker.rack(),
                                 broker.status(),
                                 broker.demotionCause(),
-                                broker.startId().equals(Restoration.NO_START_ID)))
+                                broker.awaitsRegistration()))
                         .toList(),
                 image.topics().values().stream()
                         .sorted(Comparator.comparing(Topic::name))

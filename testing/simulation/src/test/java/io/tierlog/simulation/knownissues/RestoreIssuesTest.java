@@ -188,7 +188,6 @@ class RestoreIssuesTest extends KnownIssueFixture {
     }
 
     @Test
-    @ExpectedFailure("After enable-deletion, a coordinator drops the offsets of a topic whose brokers have not started")
     void keepsTheOffsetsOfATopicWhoseBrokersStartAfterDeletionIsEnabled() {
         createOffsetsTopic();
         store.setOutage(true);
@@ -203,8 +202,7 @@ class RestoreIssuesTest extends KnownIssueFixture {
         startBrokers(LAST_BROKERS);
         runForSeconds(15);
 
-        long offset = fetchCommittedOffset("billing");
-        assertPromise(() -> assertThat(offset).isEqualTo(1));
+        assertThat(fetchCommittedOffset("billing")).isEqualTo(1);
     }
 
     /** Broker 1 has a record at offset 1 that the other two replicas replace before they lose their disks. */
