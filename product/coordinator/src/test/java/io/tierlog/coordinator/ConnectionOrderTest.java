@@ -130,6 +130,28 @@ class ConnectionOrderTest {
     }
 
     @Test
+    @ExpectedFailure(
+            "Before KIP-890, a delayed TxnOffsetCommit joins the next transaction if an earlier one had arrived")
+    void commitsNoDelayedSecondOffsetOfAnAbortedTransaction() {
+        broker.await(broker.commitOffset("billing", 10));
+        broker.fixedConnectionNanos = broker.openConnection();
+        FakeProducer producer = new FakeProducer(broker, "writer");
+        producer.usesKip890 = false;
+        producer.addOffsetsPartition().stageOffset("billing", 400).endTransaction(false);
+        broker.runFor(1000);
+        producer.addOffsetsPartition();
+
+        producer.sendOffset("billing", 0, 500);
+        broker.runFor(1000);
+        broker.await(producer.sendOffset("billing", 1, 20));
+        producer.endTransaction(true);
+        broker.runFor(1000);
+
+        long offset = broker.await(broker.fetchOffset("billing"));
+        assertPromise(() -> assertThat(offset).isEqualTo(10));
+    }
+
+    @Test
     void refusesOnlyTheFirstOffsetAfterAnAbortWithoutOffsets() {
         FakeProducer producer = new FakeProducer(broker, "writer");
         producer.usesKip890 = false;

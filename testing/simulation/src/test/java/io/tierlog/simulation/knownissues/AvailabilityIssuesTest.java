@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 
 /** Open bugs that stop writes although healthy nodes could serve them. */
@@ -59,6 +60,37 @@ class AvailabilityIssuesTest extends KnownIssueFixture {
         produceValue(orders, "third");
 
         assertThat(Duration.ofNanos(simulation.getNowNanos() - startNanos)).isLessThan(Duration.ofSeconds(5));
+    }
+
+    @Test
+    @ExpectedFailure("In a store outage, a search by time waits for records that other replicas have on disk")
+    void findsATimestampOnARebuiltLeaderDuringAStoreOutage() {
+        PartitionId orders = createTopic("orders", FIRST_BROKERS, Map.of("local.retention.ms", "3600000"));
+        produceValue(orders, "first");
+        cluster.flushPartition(orders, false);
+        eraseBrokers(List.of(1));
+        startBrokers(List.of(1));
+        cluster.waitUntilHealthy();
+        cluster.getBroker(2).stopGracefully();
+        cluster.getBroker(3).stopGracefully();
+        simulation.runUntil(() -> !getNode(2).isRunning() && !getNode(3).isRunning());
+        startBrokers(List.of(2, 3));
+        cluster.waitUntilHealthy();
+        assertThat(getState(orders).leaderId()).isOne();
+        assertThat(cluster.getBroker(1).findLog(orders).getStartOffset()).isOne();
+        store.setOutage(true);
+        assertThat(cluster.getBroker(2).findLog(orders).getStartOffset()).isZero();
+
+        Supplier<Optional<Long>> search = () -> retryCall(() -> cluster.connectToLeader(orders)
+                        .callBroker(service -> service.listOffset(orders, -1, 0, 5_000), Duration.ofSeconds(10)))
+                .map(result -> result.offset());
+
+        Optional<Long> offset = search.get();
+
+        store.setOutage(false);
+        assertThat(search.get()).contains(0L);
+        assertPromise(
+                () -> assertThat(offset).as("the offset during the outage").contains(0L));
     }
 
     @Test

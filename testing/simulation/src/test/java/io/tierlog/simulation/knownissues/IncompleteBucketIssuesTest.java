@@ -46,6 +46,35 @@ class IncompleteBucketIssuesTest extends KnownIssueFixture {
     }
 
     @Test
+    @ExpectedFailure("Without remote.ack.enable, a topic that no snapshot has vanishes with its disks, without a gap")
+    void knowsALocallyAcknowledgingTopicFromAStoreOutage() {
+        runForSeconds(5);
+        store.setOutage(true);
+        PartitionId orders = createTopic("orders", FIRST_BROKERS, LOCAL_ACK);
+        produceValue(orders, "first");
+        eraseBrokers(ALL_BROKERS);
+        restoreControllers();
+        recoverPartitions();
+
+        assertPromise(() -> assertThat(cluster.getImage().getPartition(orders))
+                .as("the partition")
+                .isNotNull());
+    }
+
+    @Test
+    @ExpectedFailure("Without remote.ack.enable, a write is acknowledged before the bucket has it")
+    void keepsALocallyAcknowledgedRecordAfterTheLossOfEveryDisk() {
+        PartitionId orders = createTopic("orders", FIRST_BROKERS, LOCAL_ACK);
+        store.setOutage(true);
+        long offset = produceValue(orders, "acknowledged");
+        eraseBrokers(FIRST_BROKERS);
+        recoverPartitions();
+
+        Map<Long, String> values = consumeValues(orders);
+        assertPromise(() -> assertThat(values).containsEntry(offset, "acknowledged"));
+    }
+
+    @Test
     @ExpectedFailure("A restore shows records again that were deleted after its snapshot")
     void servesNoRecordThatWasDeletedDuringAStoreOutage() {
         PartitionId orders = createTopic("orders", FIRST_BROKERS, LOCAL_ACK);

@@ -64,6 +64,21 @@ class StaleMetadataIssuesTest extends KnownIssueFixture {
     }
 
     @Test
+    @ExpectedFailure("Without authentication, an isolated broker serves the committed records of a deleted topic")
+    void servesNoRecordOfADeletedTopicOnAnIsolatedBroker() {
+        PartitionId orders = createTopic("orders", List.of(1), LOCAL_ACK);
+        produceValue(orders, "first");
+        isolateBrokers(List.of(1));
+        simulation.await(getControllerClient(2).sendRequest(new ControllerRequest.DeleteTopic(orders.topicId())));
+
+        Map<Long, String> values = awaitResult(cluster.connectToBroker(1)
+                        .callBroker(service -> fetchValues(service, orders, 0, ""), Duration.ofSeconds(10)))
+                .orElse(Map.of());
+
+        assertPromise(() -> assertThat(values).isEmpty());
+    }
+
+    @Test
     void acknowledgesNoRecordIntoARecreatedTopicOnABrokerThatReachesItsPeers() {
         PartitionId orders = createTopic("orders", List.of(1), LOCAL_ACK);
         produceValue(orders, "first");

@@ -395,6 +395,50 @@ class TransactionIssuesTest extends KnownIssueFixture {
     }
 
     @Test
+    @ExpectedFailure("A tail object that vanishes before its report and its stream's seal leaves no trace")
+    void commitsNoTransactionWhoseLastTailObjectVanishesBeforeTheSeal() {
+        PartitionId orders = createTopic("orders", List.of(4), REMOTE_ACK);
+        producer = transactions.startProducer(true, LONG_TIMEOUT);
+        Transaction transaction = writeTransaction(orders);
+        runForSeconds(3);
+        List<String> keys = new ArrayList<>();
+        store.addCallListener(call -> {
+            if (call.nodeName().equals(getNode(4).getName()) && call.key().startsWith("tail/")) {
+                keys.add(call.key());
+            }
+        });
+        simulation.await(producer.writeRecord(transaction, orders));
+        eraseBrokers(List.of(4));
+        store.getBucket().removeObject(keys.getLast());
+        recoverPartitions();
+
+        boolean acknowledged = commitTransaction(transaction);
+
+        assertPromise(
+                () -> assertThat(acknowledged).as("the commit is acknowledged").isFalse());
+    }
+
+    @Test
+    @ExpectedFailure(
+            "Without remote.ack.enable, a lost tail removes a committed transaction from only some of its partitions")
+    void keepsALocallyAcknowledgedTransactionAtomicAcrossALostTail() {
+        PartitionId orders = createTopic("orders", List.of(4), LOCAL_ACK);
+        PartitionId invoices = createTopic("invoices", List.of(5), LOCAL_ACK);
+        producer = transactions.startProducer(true, LONG_TIMEOUT);
+        store.setOutage(true);
+        Transaction transaction = writeTransaction(orders);
+        simulation.await(producer.writeRecord(transaction, invoices));
+        assertThat(commitTransaction(transaction)).isTrue();
+        runForSeconds(2);
+        eraseBrokers(List.of(4));
+        recoverPartitions();
+
+        boolean hasOrder = transactions.isVisible(transaction, orders);
+        boolean hasInvoice = transactions.isVisible(transaction, invoices);
+        assertPromise(() -> assertThat(hasOrder).isEqualTo(hasInvoice));
+    }
+
+    @Test
     void appendsOneMarkerWhileItsUploadFails() {
         PartitionId orders = createTopic("orders", List.of(4), REMOTE_ACK);
         producer = transactions.startProducer(true, LONG_TIMEOUT);
