@@ -7,8 +7,12 @@ timed out and consumers did not get the last records.
 
 **Cause.** A backlog of more than two tail objects was left to the segment uploads, which need the quorum. Acknowledgements and fetches wait for the tail's cursor, which never advanced.
 
-**Fix.** If no segment is committed for 3 s, a broker that serves remote acknowledgements reads the backlog from its disk into tail objects.
+**Fix.** After 3 s without a controller session, a partition on whose uploads clients wait reads the backlog from its disk into tail objects.
+
+**A failed version** did so after 3 s without a committed segment. A second independent tester (a model) showed that on a slow store with a healthy quorum, the full tail objects then took over 5 s
+each, so that the broker refused the writes of all other topics.
 
 **Test.** `RemoteAvailabilityTest.keepsWritingWithoutAQuorumAfterABurstThatTheStoreCouldNotTake`, which got no acknowledgement without the fix.
+`leavesABacklogToSlowSegmentUploadsWhileThereIsAQuorum` fails on the first version.
 
-**Cost.** Such a backlog is uploaded twice, like all other records, also when segment uploads are merely slow.
+**Cost.** Such a backlog is uploaded twice, like all other records. If the store is slow as well, the broker's other partitions wait behind it.

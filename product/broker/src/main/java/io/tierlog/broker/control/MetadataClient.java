@@ -186,6 +186,7 @@ public final class MetadataClient implements ControllerClient {
     }
 
     /** Returns whether the broker is registered and has a session with a controller that reports itself as active. */
+    @Override
     public boolean isConnected() {
         return connected;
     }

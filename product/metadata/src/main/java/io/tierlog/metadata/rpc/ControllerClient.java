@@ -12,4 +12,9 @@ public interface ControllerClient {
      * be committed now or later, and the caller may delete nothing because of it.
      */
     <R> CompletableFuture<R> sendRequest(ControllerRequest<R> request);
+
+    /** Returns false while this client is known to have no session with an active controller. */
+    default boolean isConnected() {
+        return true;
+    }
 }

@@ -17,7 +17,7 @@ public final class TailCursor {
     /** Further commits join the last mark, which overstates their age. */
     private static final int MAX_MARK_COUNT = 32;
 
-    private static final long SEGMENT_TIMEOUT_NANOS = Duration.ofSeconds(3).toNanos();
+    private static final long SESSION_TIMEOUT_NANOS = Duration.ofSeconds(3).toNanos();
 
     /** The records below {@code endOffset} that no earlier mark has were committed at or after {@code commitNanos}. */
     private record CommitMark(long endOffset, long commitNanos) {}
@@ -41,9 +41,10 @@ public final class TailCursor {
     /** The round of {@link SnapshotConfirmations} after which a restore finds the stored records. */
     private long requiredRound;
 
-    /** Since when a large backlog has been left to the segment uploads without a commit of a segment. */
-    private OptionalLong segmentWaitStartNanos = OptionalLong.empty();
+    /** Since when a large backlog has been left to the segment uploads without a controller session. */
+    private OptionalLong sessionLossNanos = OptionalLong.empty();
 
+    private boolean hasWaitedForUpload;
     private boolean hasUnmarkedCommit;
     private long unmarkedCommitNanos;
     private boolean closed;
@@ -101,9 +102,6 @@ public final class TailCursor {
         if (isRemoteAckEnabled) {
             shard.getUploader().getWriteCheck().requirePass();
         }
-        if (newRemoteLog.endOffset() != remoteLog.endOffset()) {
-            segmentWaitStartNanos = OptionalLong.empty();
-        }
         remoteLog = newRemoteLog;
         remoteAckEnabled = isRemoteAckEnabled;
         confirmOffsets(newRemoteLog.endOffset());
@@ -117,6 +115,7 @@ public final class TailCursor {
 
     /** Starts the upload of the committed records at once, because an acknowledgement waits for it. */
     public void requestUpload() {
+        hasWaitedForUpload = true;
         shard.requestUpload(this);
     }
 
@@ -174,15 +173,18 @@ public final class TailCursor {
     }
 
     /**
-     * Returns whether a large backlog is left to the segment uploads. They need the controllers, so a broker with remote
-     * acknowledgements waits for each only for {@link #SEGMENT_TIMEOUT_NANOS}.
+     * Returns whether a large backlog is left to the segment uploads. They need the controllers, so a partition on whose uploads
+     * clients wait ends that after {@link #SESSION_TIMEOUT_NANOS} without a session.
      */
     boolean awaitsSegmentUploads(long nowNanos) {
-        if (segmentWaitStartNanos.isEmpty()) {
-            segmentWaitStartNanos = OptionalLong.of(nowNanos);
+        if (!hasWaitedForUpload || shard.getUploader().hasControllerSession()) {
+            sessionLossNanos = OptionalLong.empty();
+            return true;
         }
-        return !shard.getUploader().getWriteCheck().isRequired()
-                || nowNanos - segmentWaitStartNanos.getAsLong() < SEGMENT_TIMEOUT_NANOS;
+        if (sessionLossNanos.isEmpty()) {
+            sessionLossNanos = OptionalLong.of(nowNanos);
+        }
+        return nowNanos - sessionLossNanos.getAsLong() < SESSION_TIMEOUT_NANOS;
     }
 
     /** Makes the segment uploads take all committed records. */

@@ -170,6 +170,10 @@ public final class TailUploader {
                         TailKey.formatProbeKey(session.getImage().clusterId())));
     }
 
+    boolean hasControllerSession() {
+        return controller.isConnected();
+    }
+
     ConditionalWriteCheck getWriteCheck() {
         return writeCheck;
     }

@@ -7,7 +7,9 @@ import io.tierlog.metadata.TailStream;
 import io.tierlog.simulatedio.SimulatedNode;
 import io.tierlog.simulatedio.StoreFault;
 import java.time.Duration;
+import java.util.Base64;
 import java.util.List;
+import java.util.Random;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -61,14 +63,27 @@ class RemoteAvailabilityTest extends KnownIssueFixture {
         assertThat(tryProduceBatch(orders, createBatch("second"))).contains(1L);
     }
 
-    /** The backlog exceeds the tail cache and two tail objects. */
+    /** Large tail objects on a slow store would delay the acknowledgements of the broker's other partitions. */
     @Test
-    void keepsWritingWithoutAQuorumAfterABurstThatTheStoreCouldNotTake() {
-        cluster.getControllers().getNodes().forEach(SimulatedNode::crash);
-        store.setOutage(true);
-        for (int index = 0; index < 200; index++) {
-            simulation.await(sendBatch(cluster.connectToLeader(orders), orders, createBatch("x".repeat(1000)), false));
-        }
+    void leavesABacklogToSlowSegmentUploadsWhileThereIsAQuorum() {
+        writeBacklog();
+        store.clearFaults();
+        store.holdCalls(call -> call.key().endsWith(".segment"));
+
+        runForSeconds(10);
+
+        assertThat(store.getBucket().getKeys().stream()
+                        .filter(key -> key.startsWith("tail/"))
+                        .count())
+                .as("tail objects")
+                .isLessThan(10);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void keepsWritingWithoutAQuorumAfterABurstThatTheStoreCouldNotTake(boolean controllersHang) {
+        cluster.getControllers().getNodes().forEach(controllersHang ? SimulatedNode::pause : SimulatedNode::crash);
+        writeBacklog();
         store.clearFaults();
 
         assertThat(tryProduceBatch(orders, createBatch("last"))).isPresent();
@@ -156,6 +171,20 @@ class RemoteAvailabilityTest extends KnownIssueFixture {
         assertThat(cluster.getControllers().getQuorum().getLeader()).isSameAs(connected);
         orders = createTopic("invoices", LAST_BROKERS, REMOTE_ACK);
         assertThat(measureWrite()).isLessThan(Duration.ofSeconds(2));
+    }
+
+    /** Starts a store outage, and writes more than the tail cache and two tail objects hold. */
+    private void writeBacklog() {
+        store.setOutage(true);
+        for (int index = 0; index < 200; index++) {
+            simulation.await(sendBatch(cluster.connectToLeader(orders), orders, createBatch(createRandomValue(index)), false));
+        }
+    }
+
+    private static String createRandomValue(int seed) {
+        byte[] bytes = new byte[750];
+        new Random(seed).nextBytes(bytes);
+        return Base64.getEncoder().encodeToString(bytes);
     }
 
     private Duration measureWrite() {
