@@ -14,4 +14,7 @@ That entry precedes every broker's session, so it covers an upgrade and a restor
 expected failures, and pass now. `RemoteAckDefaultTest` covers earlier topics, a restore and the opt-out.
 `DefaultDurabilityTest` erases or rolls back every broker's disk under load on real processes, with and without the controllers. Fault tests that write without the store, or need a lost tail, run with the opt-out.
 
+Two of the testers' scripts for transactions stop in their set-up on the default, which acknowledges no write or abort in a store outage. They hold with the opt-out, and so do adapted copies on the default:
+one starts the outage after its writes, and the other turns the setting off on its topic.
+
 **Cost.** Every acknowledgement, offset commit and live read takes one to two PUTs longer. A store outage refuses writes with `acks=all` and offset commits. A busy broker sends up to 40 PUTs a second.

@@ -177,7 +177,8 @@ class RemoteAvailabilityTest extends KnownIssueFixture {
     private void writeBacklog() {
         store.setOutage(true);
         for (int index = 0; index < 200; index++) {
-            simulation.await(sendBatch(cluster.connectToLeader(orders), orders, createBatch(createRandomValue(index)), false));
+            simulation.await(
+                    sendBatch(cluster.connectToLeader(orders), orders, createBatch(createRandomValue(index)), false));
         }
     }
 
