@@ -9,7 +9,7 @@ its three acknowledged records.
 
 **Fix.** A gap also counts so if the metadata has a confirmed tail end inside it, or while any stream lacks the object before its seal. The partitions of that object are unknown, so this applies to all. The transaction is then aborted.
 
-**Test.** `TransactionIssuesTest.commitsNoTransactionWhoseLastTailObjectIsLost` fails without the fix, for each of the two conditions.
+**Test.** `TransactionIssuesTest.commitsNoTransactionWhoseLastTailObjectIsLost` fails without the fix, for each of the two conditions. The tester's script holds in a copy with `--skip-unreadable`, which its recovery now needs.
 
 **Cost.** Until such a stream is removed, at least 6 hours later, every recovery aborts the open transactions of its partitions.
 

@@ -12,7 +12,7 @@
 **A failed version** refused after every abort, with `COORDINATOR_LOAD_IN_PROGRESS`. An independent tester (a model) found that KafkaJS then never committed offsets again: its list of retriable errors has that name, but its table of codes
 has another, so it aborted and caused the next refusal.
 
-**Test.** `ConnectionOrderTest.commitsNoOffsetOfAnAbortedTransaction` was an expected failure. `refusesOnlyTheFirstOffsetAfterAnAbortWithoutOffsets` covers the retry.
+**Test.** `ConnectionOrderTest.commitsNoOffsetOfAnAbortedTransaction` was an expected failure. `refusesOnlyTheFirstOffsetAfterAnAbortWithoutOffsets` covers the retry. The tester's script with stock KafkaJS holds, also in a copy whose first `sendOffsets` is refused.
 
 **Cost.** Without KIP-890, one retry after each abort of a transaction whose offsets never arrived. About 100 bytes for each such producer.
 

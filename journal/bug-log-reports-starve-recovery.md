@@ -11,3 +11,6 @@
 **Test.** `LostTailIssuesTest.decidesOtherRequestsWhileManyReplicasRepeatTheirReports` fails without the fix.
 
 **Cost.** An election that only waited for a seal now queues with the uploads.
+
+**Measured** with the tester's script, all nodes on three CPUs, one run each: 1,500 partitions were writable after 83 s, and 3,000 after 249 s. With 3,000, the command timed out twice and had to be repeated, because
+answering the reports still takes most of a core. With 1,500 and a test suite on the same CPUs, 530 were recovered when the script ended after 187 s.

@@ -7,13 +7,14 @@
 - a transaction committed its records without the offsets that it had sent;
 - two producers of one transactional id got the same epoch, so one committed the other's record.
 
-An aborted transaction with only offsets would likewise have continued as the next one.
+An aborted transaction with only offsets likewise continued as the next one, which committed them.
 
 **Cause.** InitProducerId, TxnOffsetCommit and the steps of a transaction without a topic with the setting were answered from the disks alone. The checks for a lost tail rely on a gap, and an election notices old disks only by the bucket or the metadata log.
 
 **Fix.** While any topic has the setting, those answers, and the markers of such decisions, wait until the bucket or the committed offset in the metadata has the record. Either suffices, so topics without the setting keep their transactions in a store outage.
 
-**Test.** `CoordinatorRollbackTest.witnessesANewEpoch`, `witnessesStagedOffsets` and `witnessesAnAbort` fail without the fix.
+**Test.** `CoordinatorRollbackTest.witnessesANewEpoch`, `witnessesStagedOffsets` and `witnessesAnAbort` fail without the fix. The tester's three scripts stop in their set-up, because the rollback is now noticed; copies that
+recover the partitions and continue hold.
 
 **Cost.** One to two PUTs for each such request, or up to a second in a store outage. While the store and the quorum are both unavailable, all transactions wait.
 
