@@ -150,9 +150,10 @@ final class Shard implements PartitionLookup {
     }
 
     @Override
-    public int findRedirectTarget(PartitionId partitionId) {
+    public int findRedirectTarget(PartitionId partitionId, String clientRack) {
         Partition partition = getImage().getPartition(partitionId);
-        if (partition == null || partition.state().isr().contains(brokerId)) {
+        BrokerRegistration self = getImage().getBroker(brokerId);
+if (partition == null || partition.state().replicas().contains(brokerId) || self == null || !clientRack.equals(self.rack())) {
             return -1;
         }
         BrokerRegistration leader = getImage().getBroker(partition.state().leaderId());

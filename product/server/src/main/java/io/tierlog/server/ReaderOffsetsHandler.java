@@ -1,5 +1,6 @@
 package io.tierlog.server;
 
+import io.tierlog.metadata.PartitionState;
 import io.tierlog.common.LogPosition;
 import io.tierlog.common.PartitionId;
 import io.tierlog.common.RequestException;
@@ -76,17 +77,26 @@ final class ReaderOffsetsHandler implements ApiHandler<ListOffsetsRequest> {
         for (Query query : listQueries(image, request, response)) {
             Partition partition = image.getPartition(query.key().partitionId());
             BrokerRegistration leader =
-                    partition == null ? null : image.getBroker(partition.state().leaderId());
+                    partition == null || !canUpload(partition.state()) ? null : image.getBroker(partition.state().leaderId());
             if (leader != null && ImageQueries.isListed(leader)) {
                 queriesByLeader.computeIfAbsent(leader, _ -> new ArrayList<>()).add(query);
             } else if (query.timestamp() == ListOffsetsRequest.LATEST_TIMESTAMP) {
                 query.result()
                         .setOffset(Math.max(query.result().offset(), reportedOffsets.getOrDefault(query.key(), 0L)));
+            } else if (query.timestamp() >= 0 && partition != null
+                    && reportedOffsets.getOrDefault(query.key(), 0L) > partition.remoteLog().endOffset()) {
+                // Without a match, a client continues at the latest offset, below which one may exist.
+                query.result().setErrorCode(Errors.LEADER_NOT_AVAILABLE.code());
             }
         }
         return CompletableFuture.allOf(queriesByLeader.entrySet().stream()
                 .map(entry -> queryLeader(entry.getKey(), context, request, entry.getValue()))
                 .toArray(CompletableFuture<?>[]::new));
+    }
+
+    /** Below the minimum ISR size, a job could not read up to the leader's offset, and the leader may not know it. */
+    private static boolean canUpload(PartitionState state) {
+        return state.hasWritableLeader() && state.isr().size() >= state.minIsrSize();
     }
 
     /** Returns the entries whose answer a later record can change. {@code response} has the order of {@code request}. */

@@ -1,6 +1,7 @@
 package io.tierlog.systemtests.scenarios;
 
 import static io.tierlog.simulatedio.ExpectedFailures.assertPromise;
+import org.apache.kafka.clients.admin.ListOffsetsResult;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -125,12 +126,39 @@ class ReaderTest {
         clients.produceValues(partition, List.of("first"));
         assertThat(readers.readValues(partition)).containsExactly("first");
         // The second upload for a reader is delayed.
-        clients.produceValues(partition, List.of("second"));
+        long timestamp = System.currentTimeMillis() + 60_000;
+        try (var producer = clients.createProducer(Map.of())) {
+            producer.send(new ProducerRecord<>(partition.topic(), 0, timestamp, "key", "second")).get();
+        }
         assertThat(readers.getOffset(partition, OffsetSpec.latest())).isEqualTo(2);
 
         CLUSTER.killNodes(NodeName.nameBroker(3));
+        ListOffsetsResult search;
         try {
             assertThat(readers.getOffset(partition, OffsetSpec.latest())).isEqualTo(2);
+            search = readers.getAdmin().listOffsets(Map.of(partition, OffsetSpec.forTimestamp(timestamp)));
+        } finally {
+            CLUSTER.startNodes();
+        }
+        assertThat(search.partitionResult(partition).get().offset()).isEqualTo(1);
+    }
+
+    @Test
+    void servesUploadedRecordsToTheirEndBelowTheMinimumIsr() throws Exception {
+        TopicPartition partition = new TopicPartition("degraded", 0);
+        clients.createTopic(new NewTopic(partition.topic(), Map.of(0, List.of(1, 3))).configs(Map.of("min.insync.replicas", "2")));
+        clients.produceValues(partition, List.of("first"));
+        clients.flushTopic(partition.topic());
+        clients.produceValues(partition, List.of("second"));
+
+        CLUSTER.killNodes(NodeName.nameBroker(3));
+        try (var producer = clients.createProducer(Map.of("acks", "1", "enable.idempotence", false))) {
+            Conditions.waitUntil("the follower has left the ISR", () -> clients.describePartition(partition).isr().size() == 1);
+            // The open segment cannot be uploaded with this uncommitted record.
+            producer.send(new ProducerRecord<>(partition.topic(), "third")).get();
+
+            assertThat(readers.getOffset(partition, OffsetSpec.latest())).isEqualTo(1);
+            assertThat(readers.readValues(partition)).containsExactly("first");
         } finally {
             CLUSTER.startNodes();
         }
