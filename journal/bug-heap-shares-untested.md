@@ -12,4 +12,5 @@
 
 **Cost.** About a minute of test time on a loaded machine.
 
-**Remaining.** The test does not fill the index caches, the memory of compaction or the background queues.
+**Remaining.** The test does not fill the index caches, the memory of compaction or the background queues. With the queues, the limits add up to about 110% of the heap, and
+`HeapReserveIssuesTest` is expected to fail. Closing that needs lower limits, which existing clusters may already have reached, or a larger heap at the expense of the direct memory; neither was built.

@@ -10,4 +10,7 @@
 
 **Test.** `ReadSessionTest.waitsForAColdReadWhoseEarlierResultExpiredUnused` fails without the fix.
 
+This does not explain the [lagging consumer at full scale](full-scale.md): results expire after 3 s, and that consumer was limited to one small read per two round trips. That has
+[its own fix](replay-rebuild.md#a-lagging-live-consumer), which was measured on one machine only.
+
 **Cost.** Up to every second fetch of such a consumer delays its live records by one cold read, which is usually cached.
