@@ -153,7 +153,10 @@ final class Shard implements PartitionLookup {
     public int findRedirectTarget(PartitionId partitionId, String clientRack) {
         Partition partition = getImage().getPartition(partitionId);
         BrokerRegistration self = getImage().getBroker(brokerId);
-if (partition == null || partition.state().replicas().contains(brokerId) || self == null || !clientRack.equals(self.rack())) {
+        if (partition == null
+                || partition.state().replicas().contains(brokerId)
+                || self == null
+                || !clientRack.equals(self.rack())) {
             return -1;
         }
         BrokerRegistration leader = getImage().getBroker(partition.state().leaderId());

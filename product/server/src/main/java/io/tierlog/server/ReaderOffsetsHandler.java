@@ -1,12 +1,12 @@
 package io.tierlog.server;
 
-import io.tierlog.metadata.PartitionState;
 import io.tierlog.common.LogPosition;
 import io.tierlog.common.PartitionId;
 import io.tierlog.common.RequestException;
 import io.tierlog.metadata.BrokerRegistration;
 import io.tierlog.metadata.MetadataImage;
 import io.tierlog.metadata.Partition;
+import io.tierlog.metadata.PartitionState;
 import io.tierlog.metadata.Topic;
 import io.tierlog.server.api.ApiHandler;
 import io.tierlog.server.api.ImageQueries;
@@ -76,15 +76,18 @@ final class ReaderOffsetsHandler implements ApiHandler<ListOffsetsRequest> {
         Map<BrokerRegistration, List<Query>> queriesByLeader = new LinkedHashMap<>();
         for (Query query : listQueries(image, request, response)) {
             Partition partition = image.getPartition(query.key().partitionId());
-            BrokerRegistration leader =
-                    partition == null || !canUpload(partition.state()) ? null : image.getBroker(partition.state().leaderId());
+            BrokerRegistration leader = partition == null || !canUpload(partition.state())
+                    ? null
+                    : image.getBroker(partition.state().leaderId());
             if (leader != null && ImageQueries.isListed(leader)) {
                 queriesByLeader.computeIfAbsent(leader, _ -> new ArrayList<>()).add(query);
             } else if (query.timestamp() == ListOffsetsRequest.LATEST_TIMESTAMP) {
                 query.result()
                         .setOffset(Math.max(query.result().offset(), reportedOffsets.getOrDefault(query.key(), 0L)));
-            } else if (query.timestamp() >= 0 && partition != null
-                    && reportedOffsets.getOrDefault(query.key(), 0L) > partition.remoteLog().endOffset()) {
+            } else if (query.timestamp() >= 0
+                    && partition != null
+                    && reportedOffsets.getOrDefault(query.key(), 0L)
+                            > partition.remoteLog().endOffset()) {
                 // Without a match, a client continues at the latest offset, below which one may exist.
                 query.result().setErrorCode(Errors.LEADER_NOT_AVAILABLE.code());
             }

@@ -128,7 +128,8 @@ final class PartitionFetcher implements ServedPartition.Watcher, OffsetReader {
             int leaderId = e.getError() == Errors.NOT_LEADER_OR_FOLLOWER
                             && position.leaderEpoch() < 0
                             && hasRack(result.getOptions())
-                    ? partitions.findRedirectTarget(partitionId, result.getOptions().clientRack())
+                    ? partitions.findRedirectTarget(
+                            partitionId, result.getOptions().clientRack())
                     : -1;
             addEmptyEntry(result, leaderId < 0 ? e.getError() : Errors.NONE, leaderId);
             queued = true;

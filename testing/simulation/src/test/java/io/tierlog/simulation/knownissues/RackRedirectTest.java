@@ -1,8 +1,9 @@
 package io.tierlog.simulation.knownissues;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import io.tierlog.common.PartitionId;
+
 import io.tierlog.broker.fetch.ReadSession;
+import io.tierlog.common.PartitionId;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.common.protocol.Errors;
@@ -18,18 +19,25 @@ class RackRedirectTest extends KnownIssueFixture {
         runForSeconds(2);
         assertThat(getState(orders).isr()).doesNotContain(3);
 
-        assertThat(fetchRecords(orders, 4, cluster.getBroker(4).getRack()).preferredReplicaId()).isEqualTo(getState(orders).leaderId());
+        assertThat(fetchRecords(orders, 4, cluster.getBroker(4).getRack()).preferredReplicaId())
+                .isEqualTo(getState(orders).leaderId());
         assertThat(fetchRecords(orders, 4, "other").error()).isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER);
-        assertThat(fetchRecords(orders, 3, cluster.getBroker(3).getRack()).error()).isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER);
+        assertThat(fetchRecords(orders, 3, cluster.getBroker(3).getRack()).error())
+                .isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER);
     }
 
     private ReadSession.PartitionRead fetchRecords(PartitionId partitionId, int brokerId, String rack) {
-        return simulation.await(cluster.connectToBroker(brokerId).callBroker(service -> {
-            CompletableFuture<ReadSession.PartitionRead> result = new CompletableFuture<>();
-            ReadSession session = service.openReadSession("consumer");
-            session.updatePartition(partitionId, 0, -1, -1, 1 << 20);
-            session.fetchRecords(new ReadSession.FetchOptions(1, 1 << 20, 100, true, rack), reads -> result.complete(reads.getFirst()));
-            return result;
-        }, Duration.ofSeconds(3)));
+        return simulation.await(cluster.connectToBroker(brokerId)
+                .callBroker(
+                        service -> {
+                            CompletableFuture<ReadSession.PartitionRead> result = new CompletableFuture<>();
+                            ReadSession session = service.openReadSession("consumer");
+                            session.updatePartition(partitionId, 0, -1, -1, 1 << 20);
+                            session.fetchRecords(
+                                    new ReadSession.FetchOptions(1, 1 << 20, 100, true, rack),
+                                    reads -> result.complete(reads.getFirst()));
+                            return result;
+                        },
+                        Duration.ofSeconds(3)));
     }
 }

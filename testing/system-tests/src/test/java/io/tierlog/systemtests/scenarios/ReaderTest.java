@@ -1,7 +1,6 @@
 package io.tierlog.systemtests.scenarios;
 
 import static io.tierlog.simulatedio.ExpectedFailures.assertPromise;
-import org.apache.kafka.clients.admin.ListOffsetsResult;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -23,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import org.apache.kafka.clients.admin.ListOffsetsResult;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.RecordsToDelete;
@@ -128,7 +128,8 @@ class ReaderTest {
         // The second upload for a reader is delayed.
         long timestamp = System.currentTimeMillis() + 60_000;
         try (var producer = clients.createProducer(Map.of())) {
-            producer.send(new ProducerRecord<>(partition.topic(), 0, timestamp, "key", "second")).get();
+            producer.send(new ProducerRecord<>(partition.topic(), 0, timestamp, "key", "second"))
+                    .get();
         }
         assertThat(readers.getOffset(partition, OffsetSpec.latest())).isEqualTo(2);
 
@@ -146,14 +147,17 @@ class ReaderTest {
     @Test
     void servesUploadedRecordsToTheirEndBelowTheMinimumIsr() throws Exception {
         TopicPartition partition = new TopicPartition("degraded", 0);
-        clients.createTopic(new NewTopic(partition.topic(), Map.of(0, List.of(1, 3))).configs(Map.of("min.insync.replicas", "2")));
+        clients.createTopic(
+                new NewTopic(partition.topic(), Map.of(0, List.of(1, 3))).configs(Map.of("min.insync.replicas", "2")));
         clients.produceValues(partition, List.of("first"));
         clients.flushTopic(partition.topic());
         clients.produceValues(partition, List.of("second"));
 
         CLUSTER.killNodes(NodeName.nameBroker(3));
         try (var producer = clients.createProducer(Map.of("acks", "1", "enable.idempotence", false))) {
-            Conditions.waitUntil("the follower has left the ISR", () -> clients.describePartition(partition).isr().size() == 1);
+            Conditions.waitUntil(
+                    "the follower has left the ISR",
+                    () -> clients.describePartition(partition).isr().size() == 1);
             // The open segment cannot be uploaded with this uncommitted record.
             producer.send(new ProducerRecord<>(partition.topic(), "third")).get();
 
