@@ -22,6 +22,10 @@ OffsetCommit was not probed, and commits are ordered only within one client id.
 **Cost.** A client that still waits after such a conflict gets an error, on which the Java client retries and librdkafka does not. A commit outside the membership waits for the probe, about 40 ms at most once in 500 ms.
 The active controller keeps up to 100,000 resource names.
 
+**A revocation that found nothing.** A tester of this fix (a model) let a grant time out on a paused broker, and revoked it through another one. The grant then took effect, because only successful changes were recorded.
+Rejected ones now count too, DeleteAcls reaches the controller even without a match, and every removal of ACLs supersedes every delayed addition. Two tests of `SupersededRequestTest` failed before that.
+A deletion of an unknown topic still does not reach the controller, so a delayed creation can follow it.
+
 **Remains.** Changes less than 1.5 s after the arrival can count as concurrent. A change of group offsets above 1 MiB is not probed.
 A request that the network or a proxy delays on a connection that stays open cannot be detected: the broker receives the same bytes at the same times as from a client that sends it at that moment, for which it must succeed.
 Dating every request by its predecessor would refuse it, but also a plain deletion by a long-lived librdkafka client of a topic that another client has created.

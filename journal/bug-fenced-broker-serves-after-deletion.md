@@ -19,6 +19,12 @@ Three tests needed brokers that commit without a controller, and now cut off a m
 **Cost.** Within 10 s of a broker's failure, or of a controller's election while a broker is down, these requests take up to 10 s, and a client with a shorter timeout gets `REQUEST_TIMED_OUT`.
 Without a quorum, a broker that reaches at most half of the brokers accepts no write, even with an intact ISR.
 
+**Two finds of an independent tester (a model) of this fix.**
+- The delayed replies filled the broker's window of 1,024 requests, so 976 of 2,000 ACLs failed, and its other requests waited. `RequestTable` now has a second window for them, and extends the timeout of those that wait in it.
+  `StaleMetadataIssuesTest.completesManyDelayedChangesAndBlocksNoOtherRequest` failed before that.
+- A broker that was paused as well as cut off served for 8 s after the reply, because it counts its timeouts in ticks. After a pause of 1.5 s, `PauseGuard` now waits 10 s instead of 2 s for its read barrier,
+  in which the broker notices its isolation. The paused case of the test in `StaleImageTest` failed before that. Without a quorum, such a pause now costs 10 s more. Several shorter pauses can still add up.
+
 **Remains.** A majority of the brokers that reaches neither a controller nor a broker that has one keeps serving: for them the state equals a lost quorum, in which they must serve.
 The expected failure `StaleMetadataIssuesTest.acknowledgesNoRecordIntoADeletedTopicOnAnIsolatedMajority` shows it. Without authentication, a minority still serves the committed records that it has.
 The controller forgets the waiting deletions at an election, so a creation that follows one does not wait.

@@ -6,6 +6,7 @@ import io.tierlog.metadata.MetadataImage;
 import io.tierlog.metadata.Topic;
 import io.tierlog.metadata.rpc.ChangeOrigin.Arrival;
 import io.tierlog.metadata.rpc.ControllerRequest;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
@@ -36,6 +37,9 @@ final class RecentChanges {
 
     private record UserResource(String name) {}
 
+    /** A filter can be meant for a binding that does not exist yet, so every removal supersedes every delayed addition. */
+    private record AclRemovals() {}
+
     private record LastChange(long clusterTimeMs, @Nullable Long connectionId) {}
 
     private final SequencedMap<Object, LastChange> changesByResource = new LinkedHashMap<>();
@@ -54,7 +58,7 @@ final class RecentChanges {
             return decision.get();
         }
         Arrival arrival = attributed.arrival();
-        List<?> resources = listResources(image, attributed.request());
+        List<Object> resources = new ArrayList<>(listResources(image, attributed.request()));
         if (arrival != null) {
             for (Object resource : resources) {
                 requireNoLaterChange(resource, arrival);
@@ -63,13 +67,20 @@ final class RecentChanges {
                 }
             }
         }
-        Object result = decision.get();
+        if (attributed.request() instanceof ControllerRequest.AlterAcls alter) {
+            if (alter.addedAcls().isEmpty()) {
+                resources.add(new AclRemovals());
+            } else if (arrival != null) {
+                requireNoLaterChange(new AclRemovals(), arrival);
+            }
+        }
+        // A rejection counts too: it tells its client that an earlier attempt has had no effect.
         LastChange change = new LastChange(image.clusterTimeMs(), arrival == null ? null : arrival.connectionId());
         resources.forEach(resource -> changesByResource.putLast(resource, change));
         while (changesByResource.size() > MAX_RESOURCE_COUNT) {
             unknownChangeTimeMs = changesByResource.pollFirstEntry().getValue().clusterTimeMs();
         }
-        return result;
+        return decision.get();
     }
 
     private void requireNoLaterChange(Object resource, Arrival arrival) {

@@ -24,6 +24,9 @@ final class PauseGuard implements RequestProcessor {
     /** Without an answer in this time the requests start anyway, because the controllers may have no quorum. */
     private static final long BARRIER_TIMEOUT_NANOS = Duration.ofSeconds(2).toNanos();
 
+    /** The broker counts ticks to notice its isolation, so after a longer pause it notices that later than the controller assumes. */
+    private static final long LONG_PAUSE_NANOS = Duration.ofMillis(1500).toNanos();
+
     private final RequestProcessor dispatcher;
     private final ControllerClient controller;
     private final EventLoop loop;
@@ -34,6 +37,7 @@ final class PauseGuard implements RequestProcessor {
     private final long[] tickNanos = new long[3];
 
     private long pauseEndNanos;
+    private long barrierDeadlineNanos;
     private boolean awaitsBarrier;
 
     PauseGuard(RequestProcessor dispatcher, ControllerClient controller, EventLoop loop, Clock clock) {
@@ -54,7 +58,7 @@ final class PauseGuard implements RequestProcessor {
     @Override
     public boolean isReady() {
         detectPause();
-        return !awaitsBarrier || lastRunNanos - pauseEndNanos >= BARRIER_TIMEOUT_NANOS;
+        return !awaitsBarrier || lastRunNanos - barrierDeadlineNanos >= 0;
     }
 
     @Override
@@ -71,19 +75,31 @@ final class PauseGuard implements RequestProcessor {
 
     private void detectPause() {
         long nowNanos = clock.getMonotonicNanos();
-        if (nowNanos - lastRunNanos >= MIN_PAUSE_NANOS) {
+        long pauseNanos = nowNanos - lastRunNanos;
+        lastRunNanos = nowNanos;
+        if (pauseNanos >= MIN_PAUSE_NANOS) {
+            long timeoutNanos = pauseNanos >= LONG_PAUSE_NANOS
+                    ? ControllerRequest.ISOLATION_TIMEOUT.toNanos()
+                    : BARRIER_TIMEOUT_NANOS;
+            barrierDeadlineNanos =
+                    nowNanos + Math.max(timeoutNanos, awaitsBarrier ? barrierDeadlineNanos - nowNanos : 0);
             awaitsBarrier = true;
             pauseEndNanos = nowNanos;
+            sendBarrier(nowNanos);
+        }
+    }
+
+    /** A pause that ends after {@code endNanos} has its own barrier. */
+    private void sendBarrier(long endNanos) {
+        if (pauseEndNanos == endNanos && lastRunNanos - barrierDeadlineNanos < 0) {
             loop.handleCompletion(
                     controller.sendRequest(new ControllerRequest.ReadBarrier()),
                     _ -> {
-                        // A later pause has its own barrier.
-                        if (pauseEndNanos == nowNanos) {
+                        if (pauseEndNanos == endNanos) {
                             awaitsBarrier = false;
                         }
                     },
-                    _ -> {});
+                    _ -> loop.schedule(TICK_INTERVAL, () -> sendBarrier(endNanos)));
         }
-        lastRunNanos = nowNanos;
     }
 }

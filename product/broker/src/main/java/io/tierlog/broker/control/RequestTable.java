@@ -25,9 +25,22 @@ final class RequestTable {
 
     private record PendingRequest(ControllerRequest<?> request, CompletableFuture<Object> result, Timer timer) {}
 
+    /** Requests that are sent in order, with at most {@link #MAX_SENT_REQUESTS} unanswered ones. */
+    private static final class Window {
+        final LinkedHashMap<Long, PendingRequest> waitingRequests = new LinkedHashMap<>();
+        final Map<Long, PendingRequest> sentRequests = new LinkedHashMap<>();
+
+        boolean containsRequest(long requestId) {
+            return sentRequests.containsKey(requestId) || waitingRequests.containsKey(requestId);
+        }
+    }
+
     private final EventLoop loop;
-    private final LinkedHashMap<Long, PendingRequest> waitingRequests = new LinkedHashMap<>();
-    private final Map<Long, PendingRequest> sentRequests = new LinkedHashMap<>();
+    private final Window promptWindow = new Window();
+
+    /** For the requests whose replies can wait for fenced brokers, which must not delay the others. */
+    private final Window delayedWindow = new Window();
+
     private @Nullable ControllerLink link;
     private long nextRequestId;
 
@@ -36,37 +49,41 @@ final class RequestTable {
     }
 
     void addRequest(ControllerRequest<?> request, CompletableFuture<Object> result) {
-        if (waitingRequests.size() >= MAX_WAITING_REQUESTS) {
+        Window window = ControllerRequest.mayAwaitFencedBrokers(request) ? delayedWindow : promptWindow;
+        if (window.waitingRequests.size() >= MAX_WAITING_REQUESTS) {
             result.completeExceptionally(
                     new TimeoutException(MAX_WAITING_REQUESTS + " requests are already waiting for the controller"));
             return;
         }
         long requestId = nextRequestId++;
-        waitingRequests.put(
+        window.waitingRequests.put(
                 requestId,
                 new PendingRequest(request, result, loop.schedule(REQUEST_TIMEOUT, () -> handleTimeout(requestId))));
-        sendWaitingRequests();
+        sendWaitingRequests(window);
     }
 
     /** Starts to send requests on {@code sessionLink}. */
     void attachSession(ControllerLink sessionLink) {
         link = sessionLink;
-        sendWaitingRequests();
+        sendWaitingRequests(promptWindow);
+        sendWaitingRequests(delayedWindow);
     }
 
     /** Fails the sent requests whose outcome is now unknown. Barriers and unsent requests wait for the next session. */
     void detachSession() {
         link = null;
-        for (long requestId : List.copyOf(sentRequests.keySet())) {
-            if (Objects.requireNonNull(sentRequests.get(requestId)).request()
-                    instanceof ControllerRequest.ReadBarrier) {
-                waitingRequests.put(requestId, sentRequests.remove(requestId));
-                continue;
+        for (Window window : List.of(promptWindow, delayedWindow)) {
+            for (long requestId : List.copyOf(window.sentRequests.keySet())) {
+                if (Objects.requireNonNull(window.sentRequests.get(requestId)).request()
+                        instanceof ControllerRequest.ReadBarrier) {
+                    window.waitingRequests.put(requestId, window.sentRequests.remove(requestId));
+                    continue;
+                }
+                failRequest(
+                        requestId,
+                        new TimeoutException(
+                                "The session with the controller ended; the outcome of the request is unknown"));
             }
-            failRequest(
-                    requestId,
-                    new TimeoutException(
-                            "The session with the controller ended; the outcome of the request is unknown"));
         }
     }
 
@@ -79,41 +96,48 @@ final class RequestTable {
     }
 
     private void handleTimeout(long requestId) {
-        PendingRequest sent = sentRequests.get(requestId);
-        if (sent != null && ControllerRequest.mayAwaitFencedBrokers(sent.request())) {
-            Timer timer = loop.schedule(
-                    ControllerRequest.ISOLATION_TIMEOUT,
-                    () -> expireRequest(requestId, REQUEST_TIMEOUT.plus(ControllerRequest.ISOLATION_TIMEOUT)));
-            sentRequests.put(requestId, new PendingRequest(sent.request(), sent.result(), timer));
-        } else {
+        if (link == null || !delayedWindow.containsRequest(requestId)) {
             expireRequest(requestId, REQUEST_TIMEOUT);
+            return;
+        }
+        Timer timer = loop.schedule(
+                ControllerRequest.ISOLATION_TIMEOUT,
+                () -> expireRequest(requestId, REQUEST_TIMEOUT.plus(ControllerRequest.ISOLATION_TIMEOUT)));
+        for (Map<Long, PendingRequest> requests : List.of(delayedWindow.sentRequests, delayedWindow.waitingRequests)) {
+            requests.computeIfPresent(
+                    requestId, (_, pending) -> new PendingRequest(pending.request(), pending.result(), timer));
         }
     }
 
     private void expireRequest(long requestId, Duration timeout) {
-        String cause = sentRequests.containsKey(requestId)
+        String cause = findWindow(requestId).sentRequests.containsKey(requestId)
                 ? "The controller did not answer"
                 : "No active controller was available";
         failRequest(requestId, new TimeoutException(cause + " within " + timeout.toMillis() + " ms"));
     }
 
+    private Window findWindow(long requestId) {
+        return delayedWindow.containsRequest(requestId) ? delayedWindow : promptWindow;
+    }
+
     private Optional<PendingRequest> removeRequest(long requestId) {
-        Optional<PendingRequest> pending = Optional.ofNullable(sentRequests.remove(requestId))
-                .or(() -> Optional.ofNullable(waitingRequests.remove(requestId)));
+        Window window = findWindow(requestId);
+        Optional<PendingRequest> pending = Optional.ofNullable(window.sentRequests.remove(requestId))
+                .or(() -> Optional.ofNullable(window.waitingRequests.remove(requestId)));
         pending.ifPresent(request -> request.timer().cancel());
-        sendWaitingRequests();
+        sendWaitingRequests(window);
         return pending;
     }
 
-    private void sendWaitingRequests() {
-        while (link != null && sentRequests.size() < MAX_SENT_REQUESTS && !waitingRequests.isEmpty()) {
-            Map.Entry<Long, PendingRequest> next = waitingRequests.pollFirstEntry();
-            sentRequests.put(next.getKey(), next.getValue());
+    private void sendWaitingRequests(Window window) {
+        while (link != null && window.sentRequests.size() < MAX_SENT_REQUESTS && !window.waitingRequests.isEmpty()) {
+            Map.Entry<Long, PendingRequest> next = window.waitingRequests.pollFirstEntry();
+            window.sentRequests.put(next.getKey(), next.getValue());
             try {
                 link.sendMessage(
                         new BrokerMessage.Request(next.getKey(), next.getValue().request()));
             } catch (UncheckedIOException e) {
-                sentRequests.remove(next.getKey());
+                window.sentRequests.remove(next.getKey());
                 next.getValue().timer().cancel();
                 next.getValue()
                         .result()

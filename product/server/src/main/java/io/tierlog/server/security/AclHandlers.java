@@ -89,6 +89,7 @@ public final class AclHandlers {
             AtomicInteger matchCount = new AtomicInteger();
             for (AclBindingFilter filter : request.filters()) {
                 var result = new DeleteAclsResponseData.DeleteAclsFilterResult().setErrorMessage(null);
+                boolean isFirstFilter = response.filterResults().isEmpty();
                 response.filterResults().add(result);
                 collector.addOperation(
                         () -> {
@@ -102,7 +103,7 @@ public final class AclHandlers {
                                     -selectCandidates(image, filter).size());
                             List<AclEntry> acls = findBindings(image, filter);
                             matchCount.addAndGet(acls.size());
-                            return removeBindings(context.getOrigin(), acls);
+                            return removeBindings(context.getOrigin(), acls, isFirstFilter);
                         },
                         acls -> acls.forEach(acl -> result.matchingAcls()
                                 .add(DeleteAclsResponse.matchingAcl(convertToBinding(acl), ApiError.NONE))),
@@ -112,9 +113,13 @@ public final class AclHandlers {
         });
     }
 
-    private CompletableFuture<List<AclEntry>> removeBindings(ChangeOrigin origin, List<AclEntry> acls) {
+    /** With {@code sendsEmptyRemoval}, the controller learns of a filter without a match too, and refuses delayed additions. */
+    private CompletableFuture<List<AclEntry>> removeBindings(
+            ChangeOrigin origin, List<AclEntry> acls, boolean sendsEmptyRemoval) {
         CompletableFuture<?> removal = CompletableFuture.completedFuture(true);
-        for (int start = 0; start < acls.size(); start += MetadataLimits.MAX_ACLS_PER_REQUEST) {
+        for (int start = 0;
+                start < acls.size() || (start == 0 && sendsEmptyRemoval);
+                start += MetadataLimits.MAX_ACLS_PER_REQUEST) {
             List<AclEntry> part =
                     acls.subList(start, Math.min(acls.size(), start + MetadataLimits.MAX_ACLS_PER_REQUEST));
             removal = removal.thenCompose(_ -> metadata.callController(

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tierlog.common.PartitionId;
 import io.tierlog.common.RequestException;
+import io.tierlog.metadata.access.AclEntry;
 import io.tierlog.metadata.access.Requester;
 import io.tierlog.metadata.rpc.ChangeOrigin;
 import io.tierlog.metadata.rpc.ControllerRequest;
@@ -12,7 +13,11 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.apache.kafka.common.acl.AclOperation;
+import org.apache.kafka.common.acl.AclPermissionType;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.resource.PatternType;
+import org.apache.kafka.common.resource.ResourceType;
 import org.junit.jupiter.api.Test;
 
 /** Requests that reach the controller some seconds after their arrival at a broker. */
@@ -45,6 +50,35 @@ class SupersededRequestTest {
         restartControllers();
 
         assertThat(changeRetention(delayed, 1000)).isEqualTo(Errors.NOT_CONTROLLER);
+    }
+
+    @Test
+    void refusesAGrantAfterARevocationThatFoundNothing() {
+        ChangeOrigin delayed = createOrigin(1);
+        var acl = new AclEntry(
+                ResourceType.TOPIC,
+                PatternType.LITERAL,
+                "events",
+                "User:a",
+                "*",
+                AclOperation.READ,
+                AclPermissionType.ALLOW);
+        cluster.simulation.runFor(DELAY);
+        cluster.sendRequest(new ControllerRequest.AlterAcls(List.of(), List.of()).withOrigin(createOrigin(2)));
+
+        assertThat(sendRequest(new ControllerRequest.AlterAcls(List.of(acl), List.of()).withOrigin(delayed)))
+                .isEqualTo(Errors.NOT_CONTROLLER);
+    }
+
+    @Test
+    void refusesAReassignmentAfterARejectedCancellation() {
+        ChangeOrigin delayed = createOrigin(1);
+        cluster.simulation.runFor(DELAY);
+        assertThat(sendRequest(new ControllerRequest.ReassignPartition(partitionId, null).withOrigin(createOrigin(2))))
+                .isEqualTo(Errors.NO_REASSIGNMENT_IN_PROGRESS);
+
+        assertThat(sendRequest(new ControllerRequest.ReassignPartition(partitionId, List.of(1, 2)).withOrigin(delayed)))
+                .isEqualTo(Errors.NOT_CONTROLLER);
     }
 
     @Test

@@ -12,6 +12,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.stream.Stream;
 import org.apache.kafka.common.requests.ListOffsetsRequest;
 import org.junit.jupiter.api.Test;
 
@@ -92,6 +95,22 @@ class StaleMetadataIssuesTest extends KnownIssueFixture {
                 .isEmpty();
         assertThat(deletion).isCompleted();
         assertThat(creation).isCompleted();
+    }
+
+    @Test
+    void completesManyDelayedChangesAndBlocksNoOtherRequest() {
+        killBrokers(List.of(1));
+        runForSeconds(1);
+        List<CompletableFuture<ControllerRequest.Done>> changes = Stream.generate(
+                        () -> getControllerClient(2).sendRequest(new ControllerRequest.AlterAcls(List.of(), List.of())))
+                .limit(3000)
+                .toList();
+        var barrier = getControllerClient(2).sendRequest(new ControllerRequest.ReadBarrier());
+
+        runForSeconds(2);
+        assertThat(barrier).isCompleted();
+        runForSeconds(10);
+        assertThat(changes).allMatch(change -> change.state() == Future.State.SUCCESS);
     }
 
     @Test

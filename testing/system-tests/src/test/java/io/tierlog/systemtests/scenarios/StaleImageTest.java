@@ -119,16 +119,23 @@ class StaleImageTest {
         assertThat(secured.clients().readValues(PARTITION)).containsExactly("first");
     }
 
-    @Test
-    void refusesADeletedUserOnceTheDeletionIsAcknowledged() throws Exception {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void refusesADeletedUserOnceTheDeletionIsAcknowledged(boolean isPaused) throws Exception {
         SecuredCluster secured = SecuredCluster.start(cluster);
         LossyRelay relay = prepareAuditor(secured);
         try (RawConnection connection = secured.openSession("auditor");
                 RawConnection admin = openConnection(secured, OTHER_BROKER)) {
             assertThat(fetchRecordBytes(connection)).isPositive();
             SecuredCluster.logIn(admin, SecuredCluster.SUPER_USER_NAME, SecuredCluster.PASSWORD);
+            if (isPaused) {
+                cluster.pauseNodes(BROKER);
+            }
             relay.setRefusing(true);
             deleteAuditor(admin);
+            if (isPaused) {
+                cluster.resumeNodes(BROKER);
+            }
 
             assertThat(fetchRecordBytes(connection)).isNotPositive();
         }
