@@ -1,0 +1,54 @@
+package io.tierlog.systemtests.protocol;
+
+import static io.tierlog.simulatedio.ExpectedFailures.assertPromise;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tierlog.localstore.proxy.FaultRule;
+import io.tierlog.simulatedio.ExpectedFailure;
+import io.tierlog.systemtests.harness.Conditions;
+import io.tierlog.systemtests.harness.TestClients;
+import io.tierlog.systemtests.harness.TestCluster;
+import java.util.ArrayList;
+import java.util.Base64;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.concurrent.Future;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+/** Open bugs of remote acknowledgements on a store that is slow but returns no error. */
+class SlowStoreIssuesTest {
+    private static final int RECORD_COUNT = 16;
+    private static final int RANDOM_BYTES_PER_RECORD = 200_000;
+
+    @RegisterExtension
+    final TestCluster cluster = new TestCluster().setControllerCount(1).setBrokerCount(1);
+
+    /** The store takes one record per second, so the whole burst fits into the producer's request timeout. */
+    @Test
+    @ExpectedFailure(value = "A tail object that takes over 5 s fails every waiting write", timingDependent = true)
+    void acknowledgesABurstThatTheStoreTakesWithinTheRequestTimeout() throws Exception {
+        TestClients clients = cluster.start();
+        clients.createTopic(new NewTopic("events", 1, (short) 1).configs(Map.of("remote.ack.enable", "true")));
+        var producer = cluster.addResource(clients.createProducer(Map.of(
+                "enable.idempotence", false,
+                "retries", 0,
+                "request.timeout.ms", 60_000,
+                "max.in.flight.requests.per.connection", RECORD_COUNT)));
+        producer.send(new ProducerRecord<>("events", "first")).get();
+        cluster.getStoreFaults().setRules(FaultRule.limitUploads(RANDOM_BYTES_PER_RECORD));
+
+        Random random = new Random(1);
+        List<Future<?>> writes = new ArrayList<>();
+        for (int index = 0; index < RECORD_COUNT; index++) {
+            byte[] value = new byte[RANDOM_BYTES_PER_RECORD];
+            random.nextBytes(value);
+            writes.add(producer.send(new ProducerRecord<>("events", Base64.getEncoder().encodeToString(value))));
+        }
+
+        assertPromise(() -> writes.forEach(write -> assertThat(write).succeedsWithin(Conditions.TIMEOUT)));
+    }
+}
