@@ -34,10 +34,14 @@ class SlowStoreIssuesTest {
         TestClients clients = cluster.start();
         clients.createTopic(new NewTopic("events", 1, (short) 1).configs(Map.of("remote.ack.enable", "true")));
         var producer = cluster.addResource(clients.createProducer(Map.of(
-                "enable.idempotence", false,
-                "retries", 0,
-                "request.timeout.ms", 60_000,
-                "max.in.flight.requests.per.connection", RECORD_COUNT)));
+                "enable.idempotence",
+                false,
+                "retries",
+                0,
+                "request.timeout.ms",
+                60_000,
+                "max.in.flight.requests.per.connection",
+                RECORD_COUNT)));
         producer.send(new ProducerRecord<>("events", "first")).get();
         cluster.getStoreFaults().setRules(FaultRule.limitUploads(RANDOM_BYTES_PER_RECORD));
 
@@ -46,7 +50,8 @@ class SlowStoreIssuesTest {
         for (int index = 0; index < RECORD_COUNT; index++) {
             byte[] value = new byte[RANDOM_BYTES_PER_RECORD];
             random.nextBytes(value);
-            writes.add(producer.send(new ProducerRecord<>("events", Base64.getEncoder().encodeToString(value))));
+            writes.add(producer.send(
+                    new ProducerRecord<>("events", Base64.getEncoder().encodeToString(value))));
         }
 
         assertPromise(() -> writes.forEach(write -> assertThat(write).succeedsWithin(Conditions.TIMEOUT)));
