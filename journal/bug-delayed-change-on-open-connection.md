@@ -10,7 +10,8 @@ OffsetCommit was not probed, and commits are ordered only within one client id.
 **Fix.**
 - Each connection keeps a lower bound on the arrival of its waiting input (`InputArrival`), from the last times at which its event loop ran. A change carries that bound to the controller, in cluster time.
 - The controller (`RecentChanges`) refuses it with `NOT_CONTROLLER` if another connection has changed the same resource over 1 s later. The check is part of the decision, so it covers every wait inside the cluster.
-  The table is in memory. A new active controller assumes that every resource changed at the last entry of its predecessor; cluster time stops without a quorum, so a change that waited only for that passes.
+  The table is in memory. A new active controller assumes that every resource changed at the last audited entry, so a change that waited only for a quorum passes.
+  The first version used the last entry of any kind. `LargeRequestTest` then failed once: a paused controller had advanced the time by 7 s before its next leadership.
 - A request above 1 MiB, which cannot be probed, is dated by the previous request of its connection.
 - An OffsetCommit without a generation is probed.
 

@@ -56,6 +56,9 @@ final class ActiveController implements BucketJobs.Host {
         /** Returns the latest committed state. */
         ControllerState getState();
 
+        /** Returns the cluster time of the last audited entry, or of a later snapshot that replaced the state. */
+        long getLastChangeTimeMs();
+
         /** Reports that the first entry has committed, so that sessions can be opened. */
         void onActivated();
 
@@ -111,7 +114,7 @@ final class ActiveController implements BucketJobs.Host {
         this.config = config;
         this.loop = new ScopedLoop(controllerLoop);
         this.detector = new FailureDetector(config, runningClock, this::getImage);
-        this.recentChanges = new RecentChanges(owner.getState().image().clusterTimeMs());
+        this.recentChanges = new RecentChanges(owner.getLastChangeTimeMs());
         this.readers = new ReaderRegistry(runningClock);
         this.propagation = new PropagationBarrier(detector, runningClock, this::getImage);
         this.registrationGuard = new RegistrationGuard(config, detector, this::getImage, loop);

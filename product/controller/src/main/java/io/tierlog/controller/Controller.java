@@ -14,6 +14,7 @@ import io.tierlog.controller.bucket.BucketJobs;
 import io.tierlog.controller.bucket.BucketMetrics;
 import io.tierlog.controller.consensus.ConsensusLog;
 import io.tierlog.metadata.MetadataImage;
+import io.tierlog.metadata.MetadataRecord;
 import io.tierlog.metadata.access.AuditAction;
 import io.tierlog.metadata.rpc.ControllerRequest;
 import io.tierlog.metadata.wire.BrokerMessage;
@@ -226,10 +227,21 @@ public final class Controller {
     }
 
     private final class Events implements MetadataStateMachine.Listener, ActiveController.Owner {
+        private long lastChangeTimeMs;
+
+        @Override
+        public long getLastChangeTimeMs() {
+            return lastChangeTimeMs;
+        }
+
         @Override
         public void onStateChanged(ControllerState newState, ControllerMessage.@Nullable Delta delta) {
             if (delta == null || setsTime(delta.entry(), newState)) {
                 clusterClock.resetTime(newState.image().clusterTimeMs());
+            }
+            if (delta == null
+                    || delta.entry().records().stream().anyMatch(MetadataRecord.ActionAudited.class::isInstance)) {
+                lastChangeTimeMs = newState.image().clusterTimeMs();
             }
             state = newState;
             if (delta == null) {

@@ -47,7 +47,7 @@ final class RecentChanges {
     /** No change that is missing from {@link #changesByResource} has a later cluster time. */
     private long unknownChangeTimeMs;
 
-    /** {@code startTimeMs} is the cluster time of the last entry of the previous leaderships. */
+    /** {@code startTimeMs} is at least the cluster time of the last change in the previous leaderships. */
     RecentChanges(long startTimeMs) {
         this.unknownChangeTimeMs = startTimeMs;
     }

@@ -99,6 +99,29 @@ class SupersededRequestTest {
         assertThat(changeRetention(delayed, 1000)).isEqualTo(Errors.NONE);
     }
 
+    /** A controller that resumes after a pause commits a long step of the cluster time, and then starts a new leadership. */
+    @Test
+    void acceptsAChangeAfterAnEarlierLeadershipThatOnlyAdvancedTheTime() {
+        ChangeOrigin delayed = createOrigin(1);
+        cluster.simulation.runFor(DELAY);
+        cluster.controllerNodes.forEach(SimulatedNode::pause);
+        cluster.simulation.runFor(Duration.ofSeconds(7));
+        cluster.controllerNodes.forEach(SimulatedNode::resume);
+        cluster.simulation.runFor(DELAY);
+        long term = cluster.getImage().position().term();
+        for (SimulatedNode node : cluster.controllerNodes) {
+            cluster.simulation.getNetwork().isolate(node);
+            node.pause();
+            cluster.simulation.runFor(DELAY);
+            cluster.simulation.getNetwork().healAll();
+            node.resume();
+            cluster.simulation.runFor(DELAY);
+        }
+        assertThat(cluster.getImage().position().term()).isGreaterThan(term);
+
+        assertThat(changeRetention(delayed, 1000)).isEqualTo(Errors.NONE);
+    }
+
     private void restartControllers() {
         cluster.controllerNodes.forEach(SimulatedNode::crash);
         cluster.simulation.runFor(Duration.ofSeconds(20));
