@@ -25,6 +25,9 @@ final class RemoteAcknowledgements {
     private static final long MAX_SNAPSHOT_WAIT_TICK_COUNT =
             Duration.ofSeconds(5).dividedBy(TickQueue.TICK_INTERVAL);
 
+    /** While this much of a shard waits for a slow upload, the retries of expired writes could outpace the store. */
+    private static final long MIN_BACKLOG_BYTES = 1 << 20;
+
     /** The estimated memory of a waiting request besides its batch. */
     private static final int REQUEST_OVERHEAD_BYTES = 512;
 
@@ -46,6 +49,9 @@ final class RemoteAcknowledgements {
     private long tickCount;
     private long snapshotWaitTickCount;
 
+    /** The end of the committed records whose waits have expired in a backlog, or 0 once the bucket has them. */
+    private long backlogEndOffset;
+
     RemoteAcknowledgements(ServedPartition partition, LocalLog log, TailCursor cursor) {
         this.partition = partition;
         this.log = log;
@@ -57,7 +63,11 @@ final class RemoteAcknowledgements {
     /** Throws a retriable refusal if a new batch could not be acknowledged soon. */
     void requireCapacity() {
         String stallReason = findStallReason();
+        if (backlogEndOffset > 0 && cursor.isInBucket(backlogEndOffset)) {
+            backlogEndOffset = 0;
+        }
         if (stallReason != null
+                || backlogEndOffset > 0
                 || (cursor.changeWaitingBytes(0) >= MAX_SHARD_BYTES && cursor.isUploadBlockedFor(SLOW_UPLOAD_NANOS))) {
             throw new RequestException(
                     Errors.KAFKA_STORAGE_ERROR,
@@ -105,6 +115,9 @@ final class RemoteAcknowledgements {
         boolean isStalled = hasWaiters() && findStallReason() != null;
         Predicate<Waiter> isExpired = waiter -> isStalled || waiter.deadlineTick() <= tickCount;
         if (hasWaiters() && waiters.stream().anyMatch(isExpired)) {
+            if (cursor.changeWaitingBytes(0) >= MIN_BACKLOG_BYTES && cursor.isUploadBlockedFor(SLOW_UPLOAD_NANOS)) {
+                backlogEndOffset = log.getHighWatermark();
+            }
             failWaiters(
                     isExpired,
                     new RequestException(

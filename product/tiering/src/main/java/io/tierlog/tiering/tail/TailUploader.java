@@ -52,6 +52,9 @@ public final class TailUploader {
 
     private static final long STALL_NANOS = Duration.ofSeconds(5).toNanos();
 
+    /** A write without a failed attempt is stalled only below 125 kB/s. Failing its writers would make them send it all again. */
+    private static final long STALL_NANOS_PER_BYTE = 8_000;
+
     private final NodeEnvironment environment;
     private final Clock clock;
     private final EventLoop loop;
@@ -81,6 +84,9 @@ public final class TailUploader {
 
     /** Since when the uploader has been waiting for a write or for a stream. */
     private volatile OptionalLong blockedSinceNanos = OptionalLong.empty();
+
+    /** What the size of the current write adds to {@link #STALL_NANOS}, until an attempt fails. */
+    private volatile long transferNanos;
 
     /** See {@link TailResources} for the sizes. */
     public TailUploader(
@@ -159,7 +165,7 @@ public final class TailUploader {
 
     /** Returns whether acknowledgements rely on the stream, and it makes no progress. */
     public boolean blocksAcknowledgements() {
-        return writeCheck.isRequired() && isStalled();
+        return writeCheck.isRequired() && isBlockedFor(STALL_NANOS);
     }
 
     /** Sends the PUT of a {@link StoreProbe}. Called after the first image. */
@@ -179,7 +185,7 @@ public final class TailUploader {
     }
 
     boolean isStalled() {
-        return isBlockedFor(STALL_NANOS);
+        return isBlockedFor(STALL_NANOS + transferNanos);
     }
 
     /** Returns whether the next object has not been stored within {@code durationNanos}. */
@@ -301,10 +307,11 @@ public final class TailUploader {
         blocks.forEach(block -> block.encoded().release());
         int sizeBytes = content.readableBytes();
         writing = true;
+        transferNanos = STALL_NANOS_PER_BYTE * sizeBytes;
         lastWriteNanos = clock.getMonotonicNanos();
         Backoff backoff = new Backoff(Duration.ofMillis(20), Duration.ofSeconds(1), environment.random());
         loop.handleCompletion(
-                new TailWrite(loop, store, health, backoff, key.formatKey(), content).writeObject(),
+                new TailWrite(loop, store, health, backoff, key.formatKey(), content, () -> transferNanos = 0).writeObject(),
                 isStored -> {
                     writing = false;
                     if (isStored) {
@@ -319,6 +326,7 @@ public final class TailUploader {
                         LOG.info("The tail stream is sealed at key={}", key.formatKey());
                         session.leaveStream();
                     }
+                    transferNanos = 0;
                     evaluateState();
                 },
                 environment.fatalErrorHandler());

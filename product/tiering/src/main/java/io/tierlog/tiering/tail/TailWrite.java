@@ -21,18 +21,20 @@ final class TailWrite {
     private final Backoff backoff;
     private final String key;
     private final ByteBuf content;
+    private final Runnable onFailedAttempt;
     private final CompletableFuture<Boolean> result = new CompletableFuture<>();
     private int runningAttemptCount;
     private @Nullable Timer timer;
 
     /** Takes ownership of {@code content}. */
-    TailWrite(EventLoop loop, ObjectStore store, StoreHealth health, Backoff backoff, String key, ByteBuf content) {
+    TailWrite(EventLoop loop, ObjectStore store, StoreHealth health, Backoff backoff, String key, ByteBuf content, Runnable onFailedAttempt) {
         this.loop = loop;
         this.store = store;
         this.health = health;
         this.backoff = backoff;
         this.key = key;
         this.content = content;
+        this.onFailedAttempt = onFailedAttempt;
     }
 
     /** The result is true if the object is stored, and false if the stream has ended. It never fails. */
@@ -61,6 +63,7 @@ final class TailWrite {
                 _ -> {
                     finishAttempt();
                     if (!result.isDone()) {
+                        onFailedAttempt.run();
                         timer = loop.schedule(backoff.computeNextDelay(), this::startAttempt);
                     }
                 });

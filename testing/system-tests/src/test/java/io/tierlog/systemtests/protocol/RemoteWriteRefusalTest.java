@@ -1,5 +1,8 @@
 package io.tierlog.systemtests.protocol;
 
+import java.util.Base64;
+import java.util.Random;
+import org.apache.kafka.common.message.ProduceRequestData;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tierlog.cli.cluster.NodeName;
@@ -49,6 +52,42 @@ class RemoteWriteRefusalTest {
         }
 
         assertThat(writes).allSatisfy(write -> assertThat(write).succeedsWithin(Conditions.TIMEOUT));
+    }
+
+    @Test
+    void acknowledgesALargeObjectThatTakesLongerThanAStall() throws Exception {
+        TestClients clients = cluster.start();
+        clients.createTopic(new NewTopic("events", 1, (short) 1).configs(SETTINGS));
+        var producer = cluster.addResource(clients.createProducer(Map.of("enable.idempotence", false, "retries", 0)));
+        producer.send(new ProducerRecord<>("events", "first")).get();
+        byte[] value = new byte[750_000];
+        new Random(1).nextBytes(value);
+        cluster.getStoreFaults().setRules(FaultRule.addLatency(Duration.ofSeconds(6)).withUriPattern("/tail/"));
+
+        assertThat(producer.send(new ProducerRecord<>("events", Base64.getEncoder().encodeToString(value)))).succeedsWithin(Conditions.TIMEOUT);
+    }
+
+    @Test
+    void refusesRetriesUntilAnExpiredBacklogIsStored() throws Exception {
+        TestClients clients = cluster.start();
+        RawTopic topic = new RawTopic("events", Uuid.ZERO_UUID);
+        clients.createTopic(new NewTopic(topic.name(), 1, (short) 1).configs(SETTINGS));
+        ProduceRequestData request = topic.createProduce(0, RawTopic.createBatch("x".repeat(900_000))).setTimeoutMs(4000);
+
+        try (RawConnection connection = new RawConnection(cluster.getLayout().getAddress(NodeName.nameBroker(1)))) {
+            Conditions.waitUntil("writes are accepted", () -> sendRecord(connection, topic, 8) == Errors.NONE);
+            cluster.getStoreFaults().setRules(FaultRule.injectFault(Fault.STALL).withUriPattern("/tail/"));
+            connection.sendRequest(request, 8);
+            connection.sendRequest(request, 8);
+            for (int index = 0; index < 2; index++) {
+                assertThat(RawTopic.getResult(connection.receiveResponse()).errorCode()).isEqualTo(Errors.REQUEST_TIMED_OUT.code());
+            }
+
+            assertThat(sendRecord(connection, topic, 8)).isEqualTo(Errors.KAFKA_STORAGE_ERROR);
+
+            cluster.getStoreFaults().setRules();
+            Conditions.waitUntil("writes are accepted again", () -> sendRecord(connection, topic, 8) == Errors.NONE);
+        }
     }
 
     @Test

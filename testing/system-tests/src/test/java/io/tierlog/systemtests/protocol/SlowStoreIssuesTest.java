@@ -29,7 +29,7 @@ class SlowStoreIssuesTest {
 
     /** The store takes one record per second, so the whole burst fits into the producer's request timeout. */
     @Test
-    @ExpectedFailure(value = "A tail object that takes over 5 s fails every waiting write", timingDependent = true)
+    @ExpectedFailure(value = "A tail object whose attempt times out fails every waiting write", timingDependent = true)
     void acknowledgesABurstThatTheStoreTakesWithinTheRequestTimeout() throws Exception {
         TestClients clients = cluster.start();
         clients.createTopic(new NewTopic("events", 1, (short) 1).configs(Map.of("remote.ack.enable", "true")));
