@@ -311,7 +311,8 @@ public final class TailUploader {
         lastWriteNanos = clock.getMonotonicNanos();
         Backoff backoff = new Backoff(Duration.ofMillis(20), Duration.ofSeconds(1), environment.random());
         loop.handleCompletion(
-                new TailWrite(loop, store, health, backoff, key.formatKey(), content, () -> transferNanos = 0).writeObject(),
+                new TailWrite(loop, store, health, backoff, key.formatKey(), content, () -> transferNanos = 0)
+                        .writeObject(),
                 isStored -> {
                     writing = false;
                     if (isStored) {

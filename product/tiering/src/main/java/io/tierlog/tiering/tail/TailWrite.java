@@ -27,7 +27,14 @@ final class TailWrite {
     private @Nullable Timer timer;
 
     /** Takes ownership of {@code content}. */
-    TailWrite(EventLoop loop, ObjectStore store, StoreHealth health, Backoff backoff, String key, ByteBuf content, Runnable onFailedAttempt) {
+    TailWrite(
+            EventLoop loop,
+            ObjectStore store,
+            StoreHealth health,
+            Backoff backoff,
+            String key,
+            ByteBuf content,
+            Runnable onFailedAttempt) {
         this.loop = loop;
         this.store = store;
         this.health = health;

@@ -1,8 +1,5 @@
 package io.tierlog.systemtests.protocol;
 
-import java.util.Base64;
-import java.util.Random;
-import org.apache.kafka.common.message.ProduceRequestData;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tierlog.cli.cluster.NodeName;
@@ -14,13 +11,16 @@ import io.tierlog.systemtests.harness.TestCluster;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Base64;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.concurrent.Future;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.message.ProduceRequestData;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -62,9 +62,12 @@ class RemoteWriteRefusalTest {
         producer.send(new ProducerRecord<>("events", "first")).get();
         byte[] value = new byte[750_000];
         new Random(1).nextBytes(value);
-        cluster.getStoreFaults().setRules(FaultRule.addLatency(Duration.ofSeconds(6)).withUriPattern("/tail/"));
+        cluster.getStoreFaults()
+                .setRules(FaultRule.addLatency(Duration.ofSeconds(6)).withUriPattern("/tail/"));
 
-        assertThat(producer.send(new ProducerRecord<>("events", Base64.getEncoder().encodeToString(value)))).succeedsWithin(Conditions.TIMEOUT);
+        assertThat(producer.send(
+                        new ProducerRecord<>("events", Base64.getEncoder().encodeToString(value))))
+                .succeedsWithin(Conditions.TIMEOUT);
     }
 
     @Test
@@ -72,7 +75,8 @@ class RemoteWriteRefusalTest {
         TestClients clients = cluster.start();
         RawTopic topic = new RawTopic("events", Uuid.ZERO_UUID);
         clients.createTopic(new NewTopic(topic.name(), 1, (short) 1).configs(SETTINGS));
-        ProduceRequestData request = topic.createProduce(0, RawTopic.createBatch("x".repeat(900_000))).setTimeoutMs(4000);
+        ProduceRequestData request = topic.createProduce(0, RawTopic.createBatch("x".repeat(900_000)))
+                .setTimeoutMs(4000);
 
         try (RawConnection connection = new RawConnection(cluster.getLayout().getAddress(NodeName.nameBroker(1)))) {
             Conditions.waitUntil("writes are accepted", () -> sendRecord(connection, topic, 8) == Errors.NONE);
@@ -80,7 +84,8 @@ class RemoteWriteRefusalTest {
             connection.sendRequest(request, 8);
             connection.sendRequest(request, 8);
             for (int index = 0; index < 2; index++) {
-                assertThat(RawTopic.getResult(connection.receiveResponse()).errorCode()).isEqualTo(Errors.REQUEST_TIMED_OUT.code());
+                assertThat(RawTopic.getResult(connection.receiveResponse()).errorCode())
+                        .isEqualTo(Errors.REQUEST_TIMED_OUT.code());
             }
 
             assertThat(sendRecord(connection, topic, 8)).isEqualTo(Errors.KAFKA_STORAGE_ERROR);
