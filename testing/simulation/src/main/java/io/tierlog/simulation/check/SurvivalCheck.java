@@ -3,6 +3,7 @@ package io.tierlog.simulation.check;
 import io.tierlog.common.OffsetRange;
 import io.tierlog.common.PartitionId;
 import io.tierlog.metadata.Partition;
+import io.tierlog.metadata.RestoreState;
 import io.tierlog.simulatedio.SimulatedDisk;
 import io.tierlog.simulation.check.StoredRecords.StoredRecord;
 import io.tierlog.simulation.cluster.SimulatedBroker;
@@ -45,7 +46,7 @@ public final class SurvivalCheck {
     private final Map<Integer, SimulatedDisk.Snapshot> detachedDisks = new LinkedHashMap<>();
     /** The partitions whose recovery the operator has confirmed without some replicas. */
     private final Set<PartitionId> confirmedPartitions = new HashSet<>();
-    /** The partitions that the operator has recovered without {@code --keep-unproven}. */
+    /** The partitions that the operator has recovered without {@code --keep-unproven}, while the disks of a minimum ISR were missing. */
     private final Set<PartitionId> provenOnlyPartitions = new HashSet<>();
 
     /** The offsets inside gaps whose records had a copy when the gap was recorded, unless an incident has destroyed it. */
@@ -100,7 +101,7 @@ public final class SurvivalCheck {
 
     /**
      * Returns whether the operator must omit {@code --keep-unproven}: after a restore, a disk has a record that a later leader
-     * has replaced. Only then may the next gap skip unproven records.
+     * has replaced. Only then, and only if the restore lacks the disks of a minimum ISR, may the next gap skip unproven records.
      */
     public boolean requireProvenRecovery(PartitionId partitionId) {
         CommitHistory commits = getCommits(partitionId);
@@ -112,10 +113,19 @@ public final class SurvivalCheck {
                         .anyMatch(stored -> stored.partitionId().equals(partitionId)
                                 && stored.offset() < commits.getEndOffset()
                                 && !commits.isCommitted(stored.offset(), stored.epoch()));
-        if (isRequired) {
+        if (isRequired && lacksMinimumIsrSinceRestore(partitionId)) {
             provenOnlyPartitions.add(partitionId);
+        } else {
+            provenOnlyPartitions.remove(partitionId);
         }
         return isRequired;
+    }
+
+    private boolean lacksMinimumIsrSinceRestore(PartitionId partitionId) {
+        RestoreState restore = cluster.getImage().restoreState();
+        return restore != null
+                && restore.listMissingDirectories().size()
+                        >= cluster.getPartition(partitionId).state().minIsrSize();
     }
 
     /** Returns a number that increases whenever committed records of the partition may have become unreadable. */
