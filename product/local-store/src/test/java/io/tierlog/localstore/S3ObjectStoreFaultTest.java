@@ -147,13 +147,13 @@ class S3ObjectStoreFaultTest {
                 createConfig(proxy.getEndpoint(), BUCKET).withBaseTimeout(Duration.ofMillis(300)), metrics)) {
             proxy.setRules(FaultRule.limitDownloads(40_000));
 
-            boolean isDownloaded = IntStream.range(0, 8)
+            boolean isDownloaded = IntStream.range(0, 4)
                     .anyMatch(_ -> shortTimeoutStore
                             .getRange(KEY, 0, ByteBuffer.allocate(100_000))
                             .handle((_, error) -> error == null)
                             .join());
 
-            assertThat(isDownloaded).as("one of eight attempts succeeds").isTrue();
+            assertThat(isDownloaded).as("one of four attempts succeeds").isTrue();
         }
     }
 

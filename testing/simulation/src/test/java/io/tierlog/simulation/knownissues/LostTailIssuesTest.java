@@ -32,6 +32,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Open bugs that lose acknowledged writes when several disks are lost, old or damaged. */
 class LostTailIssuesTest extends KnownIssueFixture {
     private static final String VALUE = "acknowledged";
+    private static final List<Integer> MAJORITY_IDS = List.of(1, 2, 4, 5, 6);
 
     @Test
     void keepsAnAcknowledgedRecordAfterTheLossOfEveryDisk() {
@@ -255,7 +256,7 @@ class LostTailIssuesTest extends KnownIssueFixture {
             "Without remote.ack.enable, replicas that a recovery has left out acknowledge writes inside its gap")
     void acknowledgesNoWriteInsideAGap() {
         PartitionId orders = createTopic("orders", FIRST_BROKERS, LOCAL_ACK);
-        OffsetRange gap = recoverWithoutRunningReplicas(orders);
+        OffsetRange gap = recoverWithoutRunningReplicas(orders, MAJORITY_IDS);
 
         Optional<Long> offset = awaitResult(sendBatch(cluster.connectToBroker(1), orders, createBatch(VALUE), true));
 
@@ -265,9 +266,19 @@ class LostTailIssuesTest extends KnownIssueFixture {
     }
 
     @Test
+    void acknowledgesNoWriteInsideAGapOnAnIsolatedMinority() {
+        PartitionId orders = createTopic("orders", FIRST_BROKERS, LOCAL_ACK);
+        OffsetRange gap = recoverWithoutRunningReplicas(orders, List.of(1, 2));
+
+        Optional<Long> offset = awaitResult(sendBatch(cluster.connectToBroker(1), orders, createBatch(VALUE), true));
+
+        assertThat(offset.filter(gap::containsOffset)).as("acknowledged offset in gap=%s", gap).isEmpty();
+    }
+
+    @Test
     void acknowledgesAndServesNothingInsideAGapWithRemoteAcknowledgement() {
         PartitionId orders = createTopic("orders", FIRST_BROKERS, REMOTE_ACK);
-        OffsetRange gap = recoverWithoutRunningReplicas(orders);
+        OffsetRange gap = recoverWithoutRunningReplicas(orders, MAJORITY_IDS);
         ClientConnection replacedLeader = cluster.connectToBroker(1);
 
         assertThat(awaitResult(sendBatch(replacedLeader, orders, createBatch(VALUE), true)))
@@ -284,13 +295,12 @@ class LostTailIssuesTest extends KnownIssueFixture {
                 .containsExactly("first", "second");
     }
 
-    /** Recovers the partition on broker 3 while the others, a majority, are cut off and keep running, and returns the gap. */
-    private OffsetRange recoverWithoutRunningReplicas(PartitionId orders) {
+    /** Recovers the partition on broker 3 while {@code isolatedIds} are cut off and keep running, and returns the gap. */
+    private OffsetRange recoverWithoutRunningReplicas(PartitionId orders, List<Integer> isolatedIds) {
         produceValue(orders, "first");
         killBrokers(List.of(3));
         produceValue(orders, "second");
         runForSeconds(3);
-        List<Integer> isolatedIds = List.of(1, 2, 4, 5, 6);
         disconnectFromControllers(isolatedIds);
         isolatedIds.forEach(brokerId -> simulation.getNetwork().partition(getNode(brokerId), getNode(3)));
         startBrokers(List.of(3));

@@ -87,18 +87,20 @@ class RemoteCommitTest {
 
     /** A commit of 1,100 partitions is handled on the background thread. */
     @ParameterizedTest
-    @CsvSource({"0, 1", "1, 1", "0, 1100"})
-    void sharesUploadsBetweenTheAsynchronousCommitsOfOneConsumer(int readerCount, int partitionCount) throws Exception {
+    @CsvSource({"0, 2, 1, 3, false", "0, 1, 1, 1, true", "1, 1, 1, 1, true", "0, 1100, 1100, 1, true"})
+    void sharesUploadsBetweenTheAsynchronousCommitsOfOneConsumer(int readerCount, int partitionCount, int committedPartitionCount, short replicationFactor, boolean hasStoreLatency) throws Exception {
         clients = cluster.setReaderCount(readerCount).start();
         clients.createTopic(
-                new NewTopic(TOPIC, partitionCount, (short) 1).configs(Map.of("remote.ack.enable", "true")));
-        Set<TopicPartition> partitions = IntStream.range(0, partitionCount)
+                new NewTopic(TOPIC, partitionCount, replicationFactor).configs(Map.of("remote.ack.enable", "true")));
+        Set<TopicPartition> partitions = IntStream.range(0, committedPartitionCount)
                 .mapToObj(index -> new TopicPartition(TOPIC, index))
                 .collect(Collectors.toSet());
         try (var committer = (readerCount == 0 ? clients : cluster.createReaderClients())
                 .createConsumer(Map.of("group.id", "manual", "enable.auto.commit", false))) {
             committer.commitSync(createOffsets(partitions, 0));
-            cluster.getStoreFaults().setRules(FaultRule.addLatency(STORE_LATENCY));
+            if (hasStoreLatency) {
+                cluster.getStoreFaults().setRules(FaultRule.addLatency(STORE_LATENCY));
+            }
             int previousObjectCount = cluster.listObjects("tail/").size();
             List<Exception> failures = new ArrayList<>();
 

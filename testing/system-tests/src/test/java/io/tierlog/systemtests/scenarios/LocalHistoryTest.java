@@ -75,7 +75,7 @@ class LocalHistoryTest extends ScenarioFixture {
         try (var consumer = clients.createConsumer(Map.of("isolation.level", "read_committed"))) {
             consumer.assign(List.of(PARTITION));
             consumer.seek(PARTITION, 0);
-            Conditions.waitUntil("the consumer has the last record", () -> {
+            Conditions.waitUntil("the consumer has the last record", Duration.ofSeconds(20), () -> {
                 consumer.poll(Duration.ofMillis(200)).forEach(record -> values.add(record.value()));
                 return values.contains("last");
             });
