@@ -1,12 +1,14 @@
 package io.tierlog.server.network;
 
 import static io.tierlog.server.network.ScriptedServer.waitUntil;
+import static io.tierlog.simulatedio.ExpectedFailures.assertPromise;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tierlog.common.config.ClusterSecret;
 import io.tierlog.common.io.Worker;
 import io.tierlog.metadata.access.AccessPolicy;
 import io.tierlog.server.network.ScriptedServer.Request;
+import io.tierlog.simulatedio.ExpectedFailure;
 import java.io.ByteArrayOutputStream;
 import java.io.DataInputStream;
 import java.io.IOException;
@@ -206,6 +208,23 @@ class KafkaListenerTest {
 
     @Test
     void evictsATricklingConnectionOnceAnotherFrameWaits() throws Exception {
+        assertThat(measureWaitBehindATricklingFrame())
+                .as("the wait, which is 12 s if only the frame's age counts")
+                .isLessThan(Duration.ofSeconds(9));
+    }
+
+    @Test
+    @ExpectedFailure(
+            value = "A large frame can wait for three stall timeouts behind one that trickles",
+            timingDependent = true)
+    void readsAFastFrameWithinThreeStallTimeoutsWhileAnotherTrickles() throws Exception {
+        Duration waitDuration = measureWaitBehindATricklingFrame();
+
+        assertPromise(() -> assertThat(waitDuration).isLessThan(Duration.ofSeconds(3)));
+    }
+
+    /** Also asserts that the trickling connection is evicted. */
+    private Duration measureWaitBehindATricklingFrame() throws Exception {
         CompletableFuture<Void> trickle = startTricklingFrame();
         long startNanos = System.nanoTime();
         Socket waiting = connect();
@@ -216,13 +235,12 @@ class KafkaListenerTest {
 
         server.takeRequest().respond(SMALL);
 
-        assertThat(Duration.ofNanos(System.nanoTime() - startNanos))
-                .as("the wait, which is 12 s if only the frame's age counts")
-                .isLessThan(Duration.ofSeconds(9));
+        Duration waitDuration = Duration.ofNanos(System.nanoTime() - startNanos);
         readResponse(waiting, 2);
         upload.join();
         waitUntil(trickle::isCompletedExceptionally);
         assertThat(server.getMetric("client_connections_evicted_total")).isEqualTo(1);
+        return waitDuration;
     }
 
     @Test

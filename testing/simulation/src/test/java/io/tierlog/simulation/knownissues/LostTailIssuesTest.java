@@ -272,7 +272,9 @@ class LostTailIssuesTest extends KnownIssueFixture {
 
         Optional<Long> offset = awaitResult(sendBatch(cluster.connectToBroker(1), orders, createBatch(VALUE), true));
 
-        assertThat(offset.filter(gap::containsOffset)).as("acknowledged offset in gap=%s", gap).isEmpty();
+        assertThat(offset.filter(gap::containsOffset))
+                .as("acknowledged offset in gap=%s", gap)
+                .isEmpty();
     }
 
     @Test

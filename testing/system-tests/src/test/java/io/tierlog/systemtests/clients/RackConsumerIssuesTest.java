@@ -46,7 +46,9 @@ class RackConsumerIssuesTest {
         clients.produceValues(PARTITION, List.of("after"));
 
         Conditions.waitUntil(
-                "kcat has the second record", Duration.ofSeconds(10), () -> Files.readString(output).contains("after"));
+                "kcat has the second record",
+                Duration.ofSeconds(10),
+                () -> Files.readString(output).contains("after"));
     }
 
     @Test

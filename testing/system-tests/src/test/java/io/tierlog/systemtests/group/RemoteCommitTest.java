@@ -88,7 +88,13 @@ class RemoteCommitTest {
     /** A commit of 1,100 partitions is handled on the background thread. */
     @ParameterizedTest
     @CsvSource({"0, 2, 1, 3, false", "0, 1, 1, 1, true", "1, 1, 1, 1, true", "0, 1100, 1100, 1, true"})
-    void sharesUploadsBetweenTheAsynchronousCommitsOfOneConsumer(int readerCount, int partitionCount, int committedPartitionCount, short replicationFactor, boolean hasStoreLatency) throws Exception {
+    void sharesUploadsBetweenTheAsynchronousCommitsOfOneConsumer(
+            int readerCount,
+            int partitionCount,
+            int committedPartitionCount,
+            short replicationFactor,
+            boolean hasStoreLatency)
+            throws Exception {
         clients = cluster.setReaderCount(readerCount).start();
         clients.createTopic(
                 new NewTopic(TOPIC, partitionCount, replicationFactor).configs(Map.of("remote.ack.enable", "true")));

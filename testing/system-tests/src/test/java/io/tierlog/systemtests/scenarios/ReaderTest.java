@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.Callable;
 import org.apache.kafka.clients.admin.ListOffsetsResult;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.OffsetSpec;
@@ -147,6 +148,22 @@ class ReaderTest {
     @Test
     void servesUploadedRecordsToTheirEndBelowTheMinimumIsr() throws Exception {
         TopicPartition partition = new TopicPartition("degraded", 0);
+        assertThat(runBelowTheMinimumIsr(partition, () -> readers.readValues(partition)))
+                .containsExactly("first");
+    }
+
+    @Test
+    @ExpectedFailure("Below the minimum ISR, a reader answers the uploaded end as the latest offset")
+    void reportsNoLatestOffsetBelowTheAcknowledgedEndBelowTheMinimumIsr() throws Exception {
+        TopicPartition partition = new TopicPartition("degraded-latest", 0);
+
+        long offset = runBelowTheMinimumIsr(partition, () -> readers.getOffset(partition, OffsetSpec.latest()));
+
+        assertPromise(() -> assertThat(offset).isEqualTo(2));
+    }
+
+    /** Calls {@code query} while {@code partition} has an uploaded, an acknowledged and an uncommitted record. */
+    private static <T> T runBelowTheMinimumIsr(TopicPartition partition, Callable<T> query) throws Exception {
         clients.createTopic(
                 new NewTopic(partition.topic(), Map.of(0, List.of(1, 3))).configs(Map.of("min.insync.replicas", "2")));
         clients.produceValues(partition, List.of("first"));
@@ -161,8 +178,7 @@ class ReaderTest {
             // The open segment cannot be uploaded with this uncommitted record.
             producer.send(new ProducerRecord<>(partition.topic(), "third")).get();
 
-            assertThat(readers.getOffset(partition, OffsetSpec.latest())).isEqualTo(1);
-            assertThat(readers.readValues(partition)).containsExactly("first");
+            return query.call();
         } finally {
             CLUSTER.startNodes();
         }
