@@ -31,3 +31,12 @@ A deletion of an unknown topic still does not reach the controller, so a delayed
 A request that the network or a proxy delays on a connection that stays open cannot be detected: the broker receives the same bytes at the same times as from a client that sends it at that moment, for which it must succeed.
 Dating every request by its predecessor would refuse it, but also a plain deletion by a long-lived librdkafka client of a topic that another client has created.
 `AbandonedChangeTest.keepsARecreatedTopicAfterADelayedDeletionOnAnOpenConnection` shows this, and is expected to fail.
+
+**What remains for ACLs.** Both bugs were found by an independent tester (a model) of the latest fixes.
+
+- A remainder: a timed-out grant still takes effect after its revocation if a `DeleteAcls` precedes it on its connection (2 of 2 runs).
+  `RecentChanges` keeps only the last removal, so the delayed removal overwrites the revocation's entry, and the addition passes as a change of the same connection.
+- A regression of the rule that every removal supersedes every delayed addition: without any fault, an unrelated `DeleteAcls` fails the grants that have queued on their connection for over 1 s.
+  Of 500 librdkafka calls, 479 and 435 got `NOT_CONTROLLER`; before that rule, none did.
+
+The suggested fix for both, not built: send the filter to the controller, keep the recent filters with their time and connection, and refuse only an addition that one matches.

@@ -9,3 +9,8 @@
 - **Cost.** One more round trip for those clients.
 - **What remains.** A follower that is down cannot answer, so they wait until it runs again, or for the 5 minutes; `deliversARecordAfterTheFollowerInTheRackIsKilled` is expected to fail.
   The only remedy in the broker would be never to send them to a follower, which is what their setting asks for.
+- **What remains of the redirect.** Both bugs were found by an independent tester (a model) of the latest fixes.
+  - A regression of limiting the redirect to removed replicas: kcat and KafkaJS stall again when their running follower leaves the ISR (32 s observed).
+    `Shard.findRedirectTarget` returns -1 for every replica, while a replica outside the ISR refuses reads. Suggested fix, not built: test the ISR again and keep the comparison of racks; a paused leader in the client's rack then needs its own check.
+  - A remainder, not run on an earlier commit: after its follower was reassigned, KafkaJS stalls when the leader stops gracefully (36 s observed); kcat continues.
+    The probable cause is that the redirect makes the leader its preferred replica for 5 minutes. No fix in the broker is known, except never to send KafkaJS to a follower.
