@@ -132,7 +132,8 @@ public final class LogState implements ShardProducers.TableOwner {
         return transactions;
     }
 
-    int getLastEpoch() {
+    @Override
+    public int getLastEpoch() {
         return lastEpoch;
     }
 

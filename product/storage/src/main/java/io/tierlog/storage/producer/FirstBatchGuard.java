@@ -16,7 +16,8 @@ final class FirstBatchGuard {
 
     private record Key(PartitionId partitionId, long producerId) {}
 
-    private record Candidate(int epoch, int sequence) {}
+    /** It holds only in {@code leaderEpoch}: another leader may have acknowledged that batch, which is then never sent again. */
+    private record Candidate(int leaderEpoch, int epoch, int sequence) {}
 
     private final LinkedHashMap<Key, Candidate> candidates = new LinkedHashMap<>();
     private final long maxCount;
@@ -26,14 +27,15 @@ final class FirstBatchGuard {
     }
 
     /** Throws a retriable error with {@code cause}, unless the batch is the producer's oldest. */
-    void checkFirstBatch(PartitionId partitionId, long producerId, int epoch, int sequence, String cause) {
+    void checkFirstBatch(PartitionId partitionId, int leaderEpoch, long producerId, int epoch, int sequence, String cause) {
         Key key = new Key(partitionId, producerId);
-        Candidate received = new Candidate(epoch, sequence);
+        Candidate received = new Candidate(leaderEpoch, epoch, sequence);
         Candidate lowest = candidates.get(key);
         if (received.equals(lowest)) {
             return;
         }
         if (lowest == null
+ || leaderEpoch != lowest.leaderEpoch()
                 || epoch > lowest.epoch()
                 || (epoch == lowest.epoch() && isEarlier(sequence, lowest.sequence()))) {
             candidates.put(key, received);

@@ -46,6 +46,8 @@ public final class ShardProducers {
 
     /** One log. */
     public interface TableOwner {
+        int getLastEpoch();
+
         PartitionId getPartitionId();
 
         ProducerTable getProducers();
@@ -127,7 +129,7 @@ public final class ShardProducers {
         int sequence = RecordBatches.getBaseSequence(batch, index);
         if (sequence != 0) {
             firstBatches.checkFirstBatch(
-                    owner.getPartitionId(),
+                    owner.getPartitionId(), owner.getLastEpoch(),
                     producerId,
                     RecordBatches.getProducerEpoch(batch, index),
                     sequence,
@@ -151,7 +153,7 @@ public final class ShardProducers {
         }
         int sequence = RecordBatches.getBaseSequence(batch, index);
         if (sequence != 0) {
-            firstBatches.checkFirstBatch(owner.getPartitionId(), producerId, epoch, sequence, "its topic was renamed");
+            firstBatches.checkFirstBatch(owner.getPartitionId(), owner.getLastEpoch(), producerId, epoch, sequence, "its topic was renamed");
         }
         return true;
     }
@@ -230,7 +232,7 @@ public final class ShardProducers {
         } catch (RequestException refusal) {
             if (refusal.getError() == Errors.OUT_OF_ORDER_SEQUENCE_NUMBER) {
                 firstBatches.checkFirstBatch(
-                        owner.getPartitionId(),
+                        owner.getPartitionId(), owner.getLastEpoch(),
                         producerId,
                         RecordBatches.getProducerEpoch(batch, index),
                         RecordBatches.getBaseSequence(batch, index),

@@ -44,6 +44,7 @@ class ProducerTableTest {
     private Log log = new Log(0);
 
     private static final class Log implements ShardProducers.TableOwner {
+        int lastEpoch;
         final PartitionId partitionId;
         ProducerTable table = new ProducerTable();
         long endOffset;
@@ -52,6 +53,11 @@ class ProducerTableTest {
         Log(int index) {
             partitionId = new PartitionId(new UUID(1, 2), index);
         }
+
+        @Override
+        public int getLastEpoch() {
+ return lastEpoch;
+}
 
         @Override
         public PartitionId getPartitionId() {
@@ -180,6 +186,18 @@ class ProducerTableTest {
         assertThat(checkSequence(7, 0, 11, 1)).isNull();
         assertRefused(7, 0, 12, Errors.OUT_OF_ORDER_SEQUENCE_NUMBER);
         assertRefused(8, 0, 10, Errors.OUT_OF_ORDER_SEQUENCE_NUMBER);
+    }
+
+    @Test
+    void awaitsNoBatchThatWasRefusedInAnEarlierLeadership() {
+        producers.setFirstTrackedId(8);
+        assertRefused(7, 0, 10, Errors.LEADER_NOT_AVAILABLE);
+
+        // Another leader has acknowledged sequence=10, and a recovery has given it up.
+        log.lastEpoch += 2;
+
+        assertRefused(7, 0, 11, Errors.LEADER_NOT_AVAILABLE);
+        assertThat(checkSequence(7, 0, 11, 1)).isNull();
     }
 
     @Test
