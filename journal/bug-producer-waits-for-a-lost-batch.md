@@ -1,8 +1,8 @@
-# After a lost tail, an idempotent producer was refused forever
+# After a lost tail, a former leader could refuse an idempotent producer forever
 
-**Found by** the simulator, in seed 2216.
+**Found by** a developer (a model), by reading the code while looking for the cause of a failing seed.
 
-**How it showed.** With `remote.ack.enable=false`, two producers got `LEADER_NOT_AVAILABLE` for 300 s after a recovery, always for the same oldest batches.
+**How it showed.** Only in a unit test; it was not run on real processes.
 
 **Cause.** `FirstBatchGuard` remembers the lowest sequence that it has refused, and waits for its retry. It kept that sequence across leaderships. If another leader acknowledged the batch and a recovery gave it up, the retry never came.
 
@@ -11,3 +11,7 @@
 **Test.** `ProducerTableTest.awaitsNoBatchThatWasRefusedInAnEarlierLeadership` fails without the fix.
 
 **Cost.** After a leader change, such a producer needs one more retry.
+
+**A wrong guess.** This was not the cause of that seed, 2216, which still failed with the fix. There the broker did answer `OUT_OF_ORDER_SEQUENCE_NUMBER`, after confirming its leadership.
+The simulator has no protocol layer to order responses, so the refusal of a later batch always arrived first, and `SimulatedProducer` closed its connection before it saw the error.
+It now waits for the oldest batch's response in that case, as a client of a real broker must.

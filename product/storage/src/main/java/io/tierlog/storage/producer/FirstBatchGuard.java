@@ -27,7 +27,8 @@ final class FirstBatchGuard {
     }
 
     /** Throws a retriable error with {@code cause}, unless the batch is the producer's oldest. */
-    void checkFirstBatch(PartitionId partitionId, int leaderEpoch, long producerId, int epoch, int sequence, String cause) {
+    void checkFirstBatch(
+            PartitionId partitionId, int leaderEpoch, long producerId, int epoch, int sequence, String cause) {
         Key key = new Key(partitionId, producerId);
         Candidate received = new Candidate(leaderEpoch, epoch, sequence);
         Candidate lowest = candidates.get(key);
@@ -35,7 +36,7 @@ final class FirstBatchGuard {
             return;
         }
         if (lowest == null
- || leaderEpoch != lowest.leaderEpoch()
+                || leaderEpoch != lowest.leaderEpoch()
                 || epoch > lowest.epoch()
                 || (epoch == lowest.epoch() && isEarlier(sequence, lowest.sequence()))) {
             candidates.put(key, received);

@@ -129,7 +129,8 @@ public final class ShardProducers {
         int sequence = RecordBatches.getBaseSequence(batch, index);
         if (sequence != 0) {
             firstBatches.checkFirstBatch(
-                    owner.getPartitionId(), owner.getLastEpoch(),
+                    owner.getPartitionId(),
+                    owner.getLastEpoch(),
                     producerId,
                     RecordBatches.getProducerEpoch(batch, index),
                     sequence,
@@ -153,7 +154,8 @@ public final class ShardProducers {
         }
         int sequence = RecordBatches.getBaseSequence(batch, index);
         if (sequence != 0) {
-            firstBatches.checkFirstBatch(owner.getPartitionId(), owner.getLastEpoch(), producerId, epoch, sequence, "its topic was renamed");
+            firstBatches.checkFirstBatch(
+                    owner.getPartitionId(), owner.getLastEpoch(), producerId, epoch, sequence, "its topic was renamed");
         }
         return true;
     }
@@ -232,7 +234,8 @@ public final class ShardProducers {
         } catch (RequestException refusal) {
             if (refusal.getError() == Errors.OUT_OF_ORDER_SEQUENCE_NUMBER) {
                 firstBatches.checkFirstBatch(
-                        owner.getPartitionId(), owner.getLastEpoch(),
+                        owner.getPartitionId(),
+                        owner.getLastEpoch(),
                         producerId,
                         RecordBatches.getProducerEpoch(batch, index),
                         RecordBatches.getBaseSequence(batch, index),

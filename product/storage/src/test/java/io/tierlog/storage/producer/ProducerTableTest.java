@@ -56,8 +56,8 @@ class ProducerTableTest {
 
         @Override
         public int getLastEpoch() {
- return lastEpoch;
-}
+            return lastEpoch;
+        }
 
         @Override
         public PartitionId getPartitionId() {

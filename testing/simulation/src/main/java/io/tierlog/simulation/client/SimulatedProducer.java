@@ -194,6 +194,11 @@ public final class SimulatedProducer {
             retryLater();
             return;
         }
+        if (failure.getError() == Errors.LEADER_NOT_AVAILABLE && !batch.equals(pendingBatches.peekFirst())) {
+            // The protocol layer would first deliver the oldest batch's response, such as a sequence error that awaits
+            // a confirmation of the leader. That response, or the timer, causes the retry.
+            return;
+        }
         boolean retriable = failure.getError().exception() instanceof RetriableException;
         history.checkCondition(
                 retriable || !batch.equals(pendingBatches.peekFirst()),
