@@ -40,3 +40,4 @@ Dating every request by its predecessor would refuse it, but also a plain deleti
   Of 500 librdkafka calls, 479 and 435 got `NOT_CONTROLLER`; before that rule, none did.
 
 The suggested fix for both, not built: send the filter to the controller, keep the recent filters with their time and connection, and refuse only an addition that one matches.
+`SupersededRequestTest.refusesAGrantAfterARevocationAndADelayedRemovalOfItsOwnConnection` and `acceptsAGrantAfterTheRemovalOfAnUnrelatedAcl` are expected to fail.

@@ -9,3 +9,4 @@
 - **What remains.** A regression of this fix, found by an independent tester (a model) of the latest fixes: with 1 s per store call and no error, a new topic's 60 records from a default librdkafka producer were stored 78 and 62 times, out of order. The parent commit stores 60, in order.
   Two snapshots then take over 5 s, which `RemoteAcknowledgements.onTick` takes for a stall, so it fails batches that are appended.
   Suggested fix, not built: after 5 s refuse only new batches, or count a stall only when `ConfirmSnapshot` fails.
+  `InterruptedWriteTest.storesTheFirstRecordOfANewTopicOnceOnASlowStore` is expected to fail.

@@ -14,3 +14,5 @@
     `Shard.findRedirectTarget` returns -1 for every replica, while a replica outside the ISR refuses reads. Suggested fix, not built: test the ISR again and keep the comparison of racks; a paused leader in the client's rack then needs its own check.
   - A remainder, not run on an earlier commit: after its follower was reassigned, KafkaJS stalls when the leader stops gracefully (36 s observed); kcat continues.
     The probable cause is that the redirect makes the leader its preferred replica for 5 minutes. No fix in the broker is known, except never to send KafkaJS to a follower.
+  - `RackRedirectTest.answersAConsumerInItsRackWithoutAnErrorAfterLeavingTheIsr` and `RackConsumerIssuesTest.deliversARecordAfterTheFollowerIsRemovedAndTheLeaderStops` are expected to fail.
+    The last assertion of `redirectsOnlyFromABrokerInTheClientsRackThatIsNoReplica` requires the regression's error, so a fix must change it.

@@ -17,3 +17,4 @@
   If the brokers fail within 30 s of such an answer, a job that reads to the end waits for their return, and `consume` fails at its timeout; a lower answer would rewind running jobs instead.
 - **What remains below the minimum ISR.** A regression of not asking such a leader, found by an independent tester (a model) of the latest fixes: after a follower's graceful stop, `consume` on a reader printed 300 of 400 committed records without a warning, and a search by time found no record instead of offset 100.
   `ReaderOffsetsHandler.canUpload` skips the leader even when it knows its offset and can upload. Suggested fix, not built: ask it, and fall back only on its error.
+  `ReaderTest.findsTheTimestampOfACommittedRecordBelowTheMinimumIsr` is expected to fail.

@@ -1,7 +1,9 @@
 package io.tierlog.simulation.control;
 
+import static io.tierlog.simulatedio.ExpectedFailures.assertPromise;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tierlog.simulatedio.ExpectedFailure;
 import io.tierlog.common.PartitionId;
 import io.tierlog.common.RequestException;
 import io.tierlog.metadata.access.AclEntry;
@@ -55,19 +57,39 @@ class SupersededRequestTest {
     @Test
     void refusesAGrantAfterARevocationThatFoundNothing() {
         ChangeOrigin delayed = createOrigin(1);
-        var acl = new AclEntry(
-                ResourceType.TOPIC,
-                PatternType.LITERAL,
-                "events",
-                "User:a",
-                "*",
-                AclOperation.READ,
-                AclPermissionType.ALLOW);
+        AclEntry acl = createGrant("events", "User:a");
         cluster.simulation.runFor(DELAY);
         cluster.sendRequest(new ControllerRequest.AlterAcls(List.of(), List.of()).withOrigin(createOrigin(2)));
 
         assertThat(sendRequest(new ControllerRequest.AlterAcls(List.of(acl), List.of()).withOrigin(delayed)))
                 .isEqualTo(Errors.NOT_CONTROLLER);
+    }
+
+    @Test
+    @ExpectedFailure("A delayed removal of ACLs hides a later revocation from the next grant of its connection")
+    void refusesAGrantAfterARevocationAndADelayedRemovalOfItsOwnConnection() {
+        ChangeOrigin delayed = createOrigin(1);
+        cluster.simulation.runFor(DELAY);
+        assertThat(alterAcls(createOrigin(2), List.of(), List.of())).isEqualTo(Errors.NONE);
+        assertThat(alterAcls(delayed, List.of(), List.of())).isIn(Errors.NONE, Errors.NOT_CONTROLLER);
+
+        Errors error = alterAcls(delayed, List.of(createGrant("events", "User:a")), List.of());
+
+        assertPromise(() -> assertThat(error).isEqualTo(Errors.NOT_CONTROLLER));
+    }
+
+    @Test
+    @ExpectedFailure("Every removal of ACLs supersedes every waiting grant")
+    void acceptsAGrantAfterTheRemovalOfAnUnrelatedAcl() {
+        List<AclEntry> unrelatedAcls = List.of(createGrant("other", "User:b"));
+        assertThat(alterAcls(createOrigin(2), unrelatedAcls, List.of())).isEqualTo(Errors.NONE);
+        ChangeOrigin delayed = createOrigin(1);
+        cluster.simulation.runFor(DELAY);
+        assertThat(alterAcls(createOrigin(2), List.of(), unrelatedAcls)).isEqualTo(Errors.NONE);
+
+        Errors error = alterAcls(delayed, List.of(createGrant("events", "User:a")), List.of());
+
+        assertPromise(() -> assertThat(error).isEqualTo(Errors.NONE));
     }
 
     @Test
@@ -128,6 +150,14 @@ class SupersededRequestTest {
         cluster.controllerNodes.forEach(cluster::startController);
         cluster.simulation.runFor(DELAY);
         cluster.waitUntilBrokersAreActive();
+    }
+
+    private static AclEntry createGrant(String topicName, String principal) {
+        return new AclEntry(ResourceType.TOPIC, PatternType.LITERAL, topicName, principal, "*", AclOperation.READ, AclPermissionType.ALLOW);
+    }
+
+    private Errors alterAcls(ChangeOrigin origin, List<AclEntry> addedAcls, List<AclEntry> removedAcls) {
+        return sendRequest(new ControllerRequest.AlterAcls(addedAcls, removedAcls).withOrigin(origin));
     }
 
     private ChangeOrigin createOrigin(long connectionId) {

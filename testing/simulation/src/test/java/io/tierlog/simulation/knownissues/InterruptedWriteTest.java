@@ -1,7 +1,9 @@
 package io.tierlog.simulation.knownissues;
 
+import static io.tierlog.simulatedio.ExpectedFailures.assertPromise;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tierlog.simulatedio.ExpectedFailure;
 import io.netty.buffer.Unpooled;
 import io.tierlog.broker.write.AppendCallback;
 import io.tierlog.common.PartitionId;
@@ -63,6 +65,25 @@ class InterruptedWriteTest extends KnownIssueFixture {
 
         store.clearFaults();
         assertThat(produceValue(orders, "second")).isEqualTo(1);
+    }
+
+    @Test
+    @ExpectedFailure("A wait of 5 s for a new topic's snapshots fails appended batches, although the store works")
+    void storesTheFirstRecordOfANewTopicOnceOnASlowStore() {
+        produceValue(createTopic("earlier", FIRST_BROKERS, REMOTE_ACK), "first");
+        runForSeconds(5);
+        store.setLatency(Duration.ofSeconds(1), Duration.ofSeconds(1));
+        cluster.sendToController(new ControllerRequest.CreateTopic(
+                "orders", -1, -1, List.of(FIRST_BROKERS), new TreeMap<>(REMOTE_ACK), false));
+        simulation.runUntil(() -> cluster.getImage().getTopic("orders") != null);
+        PartitionId orders =
+                new PartitionId(cluster.getImage().getTopic("orders").topicId(), 0);
+
+        assertThat(retryCall(() -> sendWithLongTimeout(orders, "first"))).isPresent();
+
+        Map<Long, String> values = consumeValues(orders);
+        assertThat(values).containsValue("first");
+        assertPromise(() -> assertThat(values).hasSize(1));
     }
 
     private CompletableFuture<Long> sendWithLongTimeout(PartitionId partitionId, String value) {

@@ -1,7 +1,9 @@
 package io.tierlog.simulation.knownissues;
 
+import static io.tierlog.simulatedio.ExpectedFailures.assertPromise;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tierlog.simulatedio.ExpectedFailure;
 import io.tierlog.broker.fetch.ReadSession;
 import io.tierlog.common.PartitionId;
 import java.time.Duration;
@@ -24,6 +26,23 @@ class RackRedirectTest extends KnownIssueFixture {
         assertThat(fetchRecords(orders, 4, "other").error()).isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER);
         assertThat(fetchRecords(orders, 3, cluster.getBroker(3).getRack()).error())
                 .isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER);
+    }
+
+    /** kcat and KafkaJS repeat the fetch at the same broker after an error. */
+    @Test
+    @ExpectedFailure("A follower outside the ISR neither serves nor redirects a consumer in its rack")
+    void answersAConsumerInItsRackWithoutAnErrorAfterLeavingTheIsr() {
+        PartitionId orders = createTopic("orders", FIRST_BROKERS, LOCAL_ACK);
+        String rack = cluster.getBroker(3).getRack();
+        assertThat(fetchRecords(orders, 3, rack).error()).isEqualTo(Errors.NONE);
+        simulation.getNetwork().partition(getNode(1), getNode(3));
+        produceValue(orders, "first");
+        runForSeconds(2);
+        assertThat(getState(orders).isr()).doesNotContain(3);
+
+        Errors error = fetchRecords(orders, 3, rack).error();
+
+        assertPromise(() -> assertThat(error).isEqualTo(Errors.NONE));
     }
 
     private ReadSession.PartitionRead fetchRecords(PartitionId partitionId, int brokerId, String rack) {

@@ -13,7 +13,7 @@ import java.util.Map;
  *   <li>{@code produce topic= codec=} sends each line {@code TIMESTAMP KEY VALUE} of stdin with acks=all, and exits with 0
  *       when all are acknowledged. {@code failover=true} selects the settings that the client needs to survive a broker kill.
  *   <li>{@code consume topic= count= [timestamp=]} reads all partitions from their start or from the timestamp, and prints
- *       {@code count} lines {@code PARTITION OFFSET TIMESTAMP KEY VALUE}.
+ *       {@code count} lines {@code PARTITION OFFSET TIMESTAMP KEY VALUE}. KafkaJS also takes {@code rack=}.
  *   <li>{@code group topic= count= group= protocol=} does the same as a group member, commits and leaves.
  *   <li>{@code send topic=} (only KafkaJS) sends each line of stdin to partitions 0 and 1 in one call, and prints {@code resolved}.
  * </ul>

@@ -9,6 +9,7 @@ import io.tierlog.systemtests.harness.NodeSettings;
 import io.tierlog.systemtests.harness.Programs;
 import io.tierlog.systemtests.harness.TestClients;
 import io.tierlog.systemtests.harness.TestCluster;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -34,7 +35,7 @@ class RackConsumerIssuesTest {
     @Test
     void deliversARecordAfterTheFollowerInTheRackIsRemoved(@TempDir Path directory) throws Exception {
         TestClients clients = cluster.start();
-        Path output = startRackConsumer(clients, directory);
+        Path output = startRackConsumer(clients, createKcatProcess(), directory);
 
         clients.getAdmin()
                 .alterPartitionReassignments(Map.of(PARTITION, Optional.of(new NewPartitionReassignment(List.of(1)))))
@@ -55,7 +56,7 @@ class RackConsumerIssuesTest {
     @ExpectedFailure(value = "kcat keeps fetching from a follower that is killed", timingDependent = true)
     void deliversARecordAfterTheFollowerInTheRackIsKilled(@TempDir Path directory) throws Exception {
         TestClients clients = cluster.start();
-        Path output = startRackConsumer(clients, directory);
+        Path output = startRackConsumer(clients, createKcatProcess(), directory);
 
         cluster.killNodes(NodeName.nameBroker(2));
         clients.produceValues(PARTITION, List.of("after"));
@@ -66,8 +67,46 @@ class RackConsumerIssuesTest {
                 () -> Files.readString(output).contains("after")));
     }
 
-    /** Returns the output file of a kcat process that has read the first record from broker 2. */
-    private Path startRackConsumer(TestClients clients, Path directory) throws Exception {
+    @Test
+    @ExpectedFailure(value = "After a redirect to the leader, KafkaJS stalls when that leader stops", timingDependent = true)
+    void deliversARecordAfterTheFollowerIsRemovedAndTheLeaderStops(@TempDir Path directory) throws Exception {
+        TestClients clients = cluster.setBrokerCount(3).start();
+        ProcessBuilder builder = ClientProgram.KAFKAJS.createProcess(
+                "consume",
+                Map.of("bootstrap.servers", cluster.getBootstrapServers()),
+                Map.of("topic", PARTITION.topic(), "count", Integer.MAX_VALUE, "rack", "west"));
+        Path output = startRackConsumer(clients, builder, directory);
+        clients.getAdmin()
+                .alterPartitionReassignments(Map.of(PARTITION, Optional.of(new NewPartitionReassignment(List.of(1, 3)))))
+                .all()
+                .get();
+        Conditions.waitUntil(
+                "the follower is removed",
+                () -> clients.describePartition(PARTITION).replicas().equals(List.of(1, 3)));
+        clients.produceValues(PARTITION, List.of("redirected"));
+        Conditions.waitUntil("KafkaJS has the second record", () -> Files.readString(output).contains("redirected"));
+
+        cluster.stopNodes(NodeName.nameBroker(1));
+        clients.produceValues(PARTITION, List.of("after"));
+
+        assertPromise(() -> Conditions.waitUntil(
+                "KafkaJS has the third record",
+                Duration.ofSeconds(15),
+                () -> Files.readString(output).contains("after")));
+    }
+
+    private ProcessBuilder createKcatProcess() throws IOException {
+        return new ProcessBuilder(
+                Programs.findProgram("kcat"),
+                "-Cqu",
+                "-b" + cluster.getBootstrapServers(),
+                "-t" + PARTITION.topic(),
+                "-obeginning",
+                "-Xclient.rack=west");
+    }
+
+    /** Returns the output file of a consumer that has read the first record from broker 2. */
+    private Path startRackConsumer(TestClients clients, ProcessBuilder builder, Path directory) throws Exception {
         NodeName follower = NodeName.nameBroker(2);
         cluster.stopNodes(follower);
         NodeSettings.changeSetting(cluster, "rack", "west", follower);
@@ -77,19 +116,13 @@ class RackConsumerIssuesTest {
         clients.waitForFullIsr(PARTITION.topic());
         clients.produceValues(PARTITION, List.of("before"));
         Path output = directory.resolve("records");
-        Process consumer = new ProcessBuilder(
-                        Programs.findProgram("kcat"),
-                        "-Cqu",
-                        "-b" + cluster.getBootstrapServers(),
-                        "-t" + PARTITION.topic(),
-                        "-obeginning",
-                        "-Xclient.rack=west")
+        Process consumer = builder
                 .redirectOutput(output.toFile())
                 .redirectError(ProcessBuilder.Redirect.DISCARD)
                 .start();
         cluster.<AutoCloseable>addResource(() -> consumer.destroyForcibly().waitFor());
         Conditions.waitUntil(
-                "kcat has the first record", () -> Files.readString(output).contains("before"));
+                "the consumer has the first record", () -> Files.readString(output).contains("before"));
         return output;
     }
 }

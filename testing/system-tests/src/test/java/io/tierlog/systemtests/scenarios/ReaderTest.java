@@ -162,6 +162,33 @@ class ReaderTest {
         assertPromise(() -> assertThat(offset).isEqualTo(2));
     }
 
+    @Test
+    @ExpectedFailure(value = "Below the minimum ISR, a reader searches only the uploaded records by time", timingDependent = true)
+    void findsTheTimestampOfACommittedRecordBelowTheMinimumIsr() throws Exception {
+        TopicPartition partition = new TopicPartition("degraded-search", 0);
+        clients.createTopic(
+                new NewTopic(partition.topic(), Map.of(0, List.of(1, 3))).configs(Map.of("min.insync.replicas", "2")));
+        clients.produceValues(partition, List.of("first"));
+        clients.flushTopic(partition.topic());
+        long timestamp = System.currentTimeMillis() + 60_000;
+        try (var producer = clients.createProducer(Map.of())) {
+            producer.send(new ProducerRecord<>(partition.topic(), 0, timestamp, "key", "second"))
+                    .get();
+        }
+
+        CLUSTER.killNodes(NodeName.nameBroker(3));
+        try {
+            Conditions.waitUntil(
+                    "the follower has left the ISR",
+                    () -> clients.describePartition(partition).isr().size() == 1);
+            long offset = readers.getOffset(partition, OffsetSpec.forTimestamp(timestamp));
+
+            assertPromise(() -> assertThat(offset).isEqualTo(1));
+        } finally {
+            CLUSTER.startNodes();
+        }
+    }
+
     /** Calls {@code query} while {@code partition} has an uploaded, an acknowledged and an uncommitted record. */
     private static <T> T runBelowTheMinimumIsr(TopicPartition partition, Callable<T> query) throws Exception {
         clients.createTopic(
