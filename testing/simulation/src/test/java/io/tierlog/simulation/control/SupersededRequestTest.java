@@ -3,13 +3,13 @@ package io.tierlog.simulation.control;
 import static io.tierlog.simulatedio.ExpectedFailures.assertPromise;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tierlog.simulatedio.ExpectedFailure;
 import io.tierlog.common.PartitionId;
 import io.tierlog.common.RequestException;
 import io.tierlog.metadata.access.AclEntry;
 import io.tierlog.metadata.access.Requester;
 import io.tierlog.metadata.rpc.ChangeOrigin;
 import io.tierlog.metadata.rpc.ControllerRequest;
+import io.tierlog.simulatedio.ExpectedFailure;
 import io.tierlog.simulatedio.SimulatedNode;
 import java.time.Duration;
 import java.util.List;
@@ -153,7 +153,14 @@ class SupersededRequestTest {
     }
 
     private static AclEntry createGrant(String topicName, String principal) {
-        return new AclEntry(ResourceType.TOPIC, PatternType.LITERAL, topicName, principal, "*", AclOperation.READ, AclPermissionType.ALLOW);
+        return new AclEntry(
+                ResourceType.TOPIC,
+                PatternType.LITERAL,
+                topicName,
+                principal,
+                "*",
+                AclOperation.READ,
+                AclPermissionType.ALLOW);
     }
 
     private Errors alterAcls(ChangeOrigin origin, List<AclEntry> addedAcls, List<AclEntry> removedAcls) {

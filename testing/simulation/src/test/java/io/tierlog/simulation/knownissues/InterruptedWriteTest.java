@@ -3,11 +3,11 @@ package io.tierlog.simulation.knownissues;
 import static io.tierlog.simulatedio.ExpectedFailures.assertPromise;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tierlog.simulatedio.ExpectedFailure;
 import io.netty.buffer.Unpooled;
 import io.tierlog.broker.write.AppendCallback;
 import io.tierlog.common.PartitionId;
 import io.tierlog.metadata.rpc.ControllerRequest;
+import io.tierlog.simulatedio.ExpectedFailure;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;

@@ -3,9 +3,9 @@ package io.tierlog.simulation.knownissues;
 import static io.tierlog.simulatedio.ExpectedFailures.assertPromise;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tierlog.simulatedio.ExpectedFailure;
 import io.tierlog.broker.fetch.ReadSession;
 import io.tierlog.common.PartitionId;
+import io.tierlog.simulatedio.ExpectedFailure;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.common.protocol.Errors;

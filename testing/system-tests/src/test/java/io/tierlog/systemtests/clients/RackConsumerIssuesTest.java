@@ -68,7 +68,9 @@ class RackConsumerIssuesTest {
     }
 
     @Test
-    @ExpectedFailure(value = "After a redirect to the leader, KafkaJS stalls when that leader stops", timingDependent = true)
+    @ExpectedFailure(
+            value = "After a redirect to the leader, KafkaJS stalls when that leader stops",
+            timingDependent = true)
     void deliversARecordAfterTheFollowerIsRemovedAndTheLeaderStops(@TempDir Path directory) throws Exception {
         TestClients clients = cluster.setBrokerCount(3).start();
         ProcessBuilder builder = ClientProgram.KAFKAJS.createProcess(
@@ -77,14 +79,16 @@ class RackConsumerIssuesTest {
                 Map.of("topic", PARTITION.topic(), "count", Integer.MAX_VALUE, "rack", "west"));
         Path output = startRackConsumer(clients, builder, directory);
         clients.getAdmin()
-                .alterPartitionReassignments(Map.of(PARTITION, Optional.of(new NewPartitionReassignment(List.of(1, 3)))))
+                .alterPartitionReassignments(
+                        Map.of(PARTITION, Optional.of(new NewPartitionReassignment(List.of(1, 3)))))
                 .all()
                 .get();
         Conditions.waitUntil(
                 "the follower is removed",
                 () -> clients.describePartition(PARTITION).replicas().equals(List.of(1, 3)));
         clients.produceValues(PARTITION, List.of("redirected"));
-        Conditions.waitUntil("KafkaJS has the second record", () -> Files.readString(output).contains("redirected"));
+        Conditions.waitUntil(
+                "KafkaJS has the second record", () -> Files.readString(output).contains("redirected"));
 
         cluster.stopNodes(NodeName.nameBroker(1));
         clients.produceValues(PARTITION, List.of("after"));
@@ -116,13 +120,13 @@ class RackConsumerIssuesTest {
         clients.waitForFullIsr(PARTITION.topic());
         clients.produceValues(PARTITION, List.of("before"));
         Path output = directory.resolve("records");
-        Process consumer = builder
-                .redirectOutput(output.toFile())
+        Process consumer = builder.redirectOutput(output.toFile())
                 .redirectError(ProcessBuilder.Redirect.DISCARD)
                 .start();
         cluster.<AutoCloseable>addResource(() -> consumer.destroyForcibly().waitFor());
         Conditions.waitUntil(
-                "the consumer has the first record", () -> Files.readString(output).contains("before"));
+                "the consumer has the first record",
+                () -> Files.readString(output).contains("before"));
         return output;
     }
 }

@@ -163,7 +163,9 @@ class ReaderTest {
     }
 
     @Test
-    @ExpectedFailure(value = "Below the minimum ISR, a reader searches only the uploaded records by time", timingDependent = true)
+    @ExpectedFailure(
+            value = "Below the minimum ISR, a reader searches only the uploaded records by time",
+            timingDependent = true)
     void findsTheTimestampOfACommittedRecordBelowTheMinimumIsr() throws Exception {
         TopicPartition partition = new TopicPartition("degraded-search", 0);
         clients.createTopic(

@@ -18,6 +18,8 @@ import org.apache.kafka.common.message.CreateTopicsRequestData;
 import org.apache.kafka.common.message.CreateTopicsResponseData;
 import org.apache.kafka.common.message.DeleteTopicsRequestData;
 import org.apache.kafka.common.message.DeleteTopicsResponseData;
+import org.apache.kafka.common.message.DescribeClusterRequestData;
+import org.apache.kafka.common.message.DescribeClusterResponseData;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -116,6 +118,13 @@ class SupersededChangeTest {
 
     private static void assertRefusalAndRetry(RawConnection connection, String name) throws Exception {
         assertThat(receiveError(connection, name)).isEqualTo(Errors.NOT_CONTROLLER);
+        // Until its image is current again, a broker that was cut off closes each connection that sends a request.
+        Conditions.waitUntil("the broker no longer redirects its clients", () -> {
+            try (RawConnection probe = openConnection(BROKER)) {
+                DescribeClusterResponseData response = probe.call(new DescribeClusterRequestData(), 0);
+                return response.errorCode() == Errors.NONE.code();
+            }
+        });
         Conditions.waitUntil("a repeated deletion finds the topic", () -> {
             connection.sendRequest(createDeletion(List.of(name)), 5);
             return receiveError(connection, name) == Errors.NONE;
