@@ -10,7 +10,7 @@
 
 **Test.** `ProducerTableTest.awaitsNoBatchThatWasRefusedInAnEarlierLeadership` fails without the fix.
 
-**Cost.** After a leader change, such a producer needs one more retry.
+**Cost.** After a leader change, such a producer needs one more retry. A former leader now shares the [remaining risk](bug-later-batch-overtakes-refused-one.md) of any new one: a first batch that twice goes elsewhere can be overtaken.
 
 **A wrong guess.** This was not the cause of that seed, 2216, which still failed with the fix. There the broker did answer `OUT_OF_ORDER_SEQUENCE_NUMBER`, after confirming its leadership.
 The simulator has no protocol layer to order responses, so the refusal of a later batch always arrived first, and `SimulatedProducer` closed its connection before it saw the error.
