@@ -142,7 +142,7 @@ public final class SurvivalCheck {
     public void checkGaps(PartitionId partitionId, List<OffsetRange> gaps, long unprovenOffset) {
         CommitHistory commits = getCommits(partitionId);
         long survivingEndOffset = getSurvivingEndOffset(partitionId);
-        long provenEndOffset = provenOnlyPartitions.remove(partitionId)
+        long provenEndOffset = provenOnlyPartitions.remove(partitionId) && lacksMinimumIsrSinceRestore(partitionId)
                 ? Math.max(unprovenOffset, provenEndOffsets.getOrDefault(partitionId, 0L))
                 : Long.MAX_VALUE;
         long requiredEndOffset =
