@@ -25,19 +25,10 @@ The active controller keeps up to 100,000 resource names.
 
 **A revocation that found nothing.** A tester of this fix (a model) let a grant time out on a paused broker, and revoked it through another one. The grant then took effect, because only successful changes were recorded.
 Rejected ones now count too, DeleteAcls reaches the controller even without a match, and every removal of ACLs supersedes every delayed addition. Two tests of `SupersededRequestTest` failed before that.
+That rule was too broad, and was [replaced by a comparison with the filters](bug-unrelated-acl-removal-fails-grants.md).
 A deletion of an unknown topic still does not reach the controller, so a delayed creation can follow it.
 
 **Remains.** Changes less than 1.5 s after the arrival can count as concurrent. A change of group offsets above 1 MiB is not probed.
 A request that the network or a proxy delays on a connection that stays open cannot be detected: the broker receives the same bytes at the same times as from a client that sends it at that moment, for which it must succeed.
 Dating every request by its predecessor would refuse it, but also a plain deletion by a long-lived librdkafka client of a topic that another client has created.
 `AbandonedChangeTest.keepsARecreatedTopicAfterADelayedDeletionOnAnOpenConnection` shows this, and is expected to fail.
-
-**What remains for ACLs.** Both bugs were found by an independent tester (a model) of the latest fixes.
-
-- A remainder: a timed-out grant still takes effect after its revocation if a `DeleteAcls` precedes it on its connection (2 of 2 runs).
-  `RecentChanges` keeps only the last removal, so the delayed removal overwrites the revocation's entry, and the addition passes as a change of the same connection.
-- A regression of the rule that every removal supersedes every delayed addition: without any fault, an unrelated `DeleteAcls` fails the grants that have queued on their connection for over 1 s.
-  Of 500 librdkafka calls, 479 and 435 got `NOT_CONTROLLER`; before that rule, none did.
-
-The suggested fix for both, not built: send the filter to the controller, keep the recent filters with their time and connection, and refuse only an addition that one matches.
-`SupersededRequestTest.refusesAGrantAfterARevocationAndADelayedRemovalOfItsOwnConnection` and `acceptsAGrantAfterTheRemovalOfAnUnrelatedAcl` are expected to fail.

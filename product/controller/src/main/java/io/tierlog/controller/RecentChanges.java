@@ -4,15 +4,20 @@ import io.tierlog.common.PartitionId;
 import io.tierlog.common.RequestException;
 import io.tierlog.metadata.MetadataImage;
 import io.tierlog.metadata.Topic;
+import io.tierlog.metadata.access.AclEntry;
+import io.tierlog.metadata.access.AclFilter;
 import io.tierlog.metadata.rpc.ChangeOrigin.Arrival;
 import io.tierlog.metadata.rpc.ControllerRequest;
-import java.util.ArrayList;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
 import java.util.UUID;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.apache.kafka.common.acl.AclBinding;
+import org.apache.kafka.common.acl.AclBindingFilter;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +31,8 @@ final class RecentChanges {
 
     private static final int MAX_RESOURCE_COUNT = 100_000;
 
+    private static final int MAX_ACL_REMOVAL_COUNT = 10_000;
+
     /** A topic is identified by its name, because a delayed request resolves the name to the re-created topic. */
     private record TopicResource(String name) {}
 
@@ -37,12 +44,15 @@ final class RecentChanges {
 
     private record UserResource(String name) {}
 
-    /** A filter can be meant for a binding that does not exist yet, so every removal supersedes every delayed addition. */
-    private record AclRemovals() {}
+    /** A filter can be meant for a binding that does not exist yet, so it supersedes every delayed addition that it matches. */
+    private record AclRemoval(AclBindingFilter filter, LastChange change) {}
 
     private record LastChange(long clusterTimeMs, @Nullable Long connectionId) {}
 
     private final SequencedMap<Object, LastChange> changesByResource = new LinkedHashMap<>();
+
+    /** Newest first. A repeated filter replaces no entry, because it may itself be delayed. */
+    private final Deque<AclRemoval> aclRemovals = new ArrayDeque<>();
 
     /** No change that is missing from {@link #changesByResource} has a later cluster time. */
     private long unknownChangeTimeMs;
@@ -58,7 +68,7 @@ final class RecentChanges {
             return decision.get();
         }
         Arrival arrival = attributed.arrival();
-        List<Object> resources = new ArrayList<>(listResources(image, attributed.request()));
+        List<?> resources = listResources(image, attributed.request());
         if (arrival != null) {
             for (Object resource : resources) {
                 requireNoLaterChange(resource, arrival);
@@ -67,15 +77,18 @@ final class RecentChanges {
                 }
             }
         }
-        if (attributed.request() instanceof ControllerRequest.AlterAcls alter) {
-            if (alter.addedAcls().isEmpty()) {
-                resources.add(new AclRemovals());
-            } else if (arrival != null) {
-                requireNoLaterChange(new AclRemovals(), arrival);
-            }
-        }
         // A rejection counts too: it tells its client that an earlier attempt has had no effect.
         LastChange change = new LastChange(image.clusterTimeMs(), arrival == null ? null : arrival.connectionId());
+        if (attributed.request() instanceof ControllerRequest.AlterAcls alter) {
+            if (alter.addedAcls().isEmpty()) {
+                recordAclRemoval(alter.removalFilter(), change);
+            } else if (arrival != null) {
+                // The decision rejects the other additions as invalid.
+                alter.addedAcls().stream()
+                        .filter(AclEntry::hasSpecificValues)
+                        .forEach(acl -> requireNoLaterRemoval(acl.toBinding(), arrival));
+            }
+        }
         resources.forEach(resource -> changesByResource.putLast(resource, change));
         while (changesByResource.size() > MAX_RESOURCE_COUNT) {
             unknownChangeTimeMs = changesByResource.pollFirstEntry().getValue().clusterTimeMs();
@@ -83,8 +96,29 @@ final class RecentChanges {
         return decision.get();
     }
 
+    private void recordAclRemoval(@Nullable AclFilter filter, LastChange change) {
+        aclRemovals.addFirst(new AclRemoval(filter == null ? AclBindingFilter.ANY : filter.toBindingFilter(), change));
+        if (aclRemovals.size() > MAX_ACL_REMOVAL_COUNT) {
+            // One entry that matches every binding replaces the two oldest.
+            aclRemovals.removeLast();
+            long evictedTimeMs = aclRemovals.removeLast().change().clusterTimeMs();
+            aclRemovals.addLast(new AclRemoval(AclBindingFilter.ANY, new LastChange(evictedTimeMs, null)));
+        }
+    }
+
+    private void requireNoLaterRemoval(AclBinding binding, Arrival arrival) {
+        aclRemovals.stream()
+                .takeWhile(removal -> removal.change().clusterTimeMs() > arrival.clusterTimeMs())
+                .filter(removal -> removal.filter().matches(binding))
+                .forEach(removal -> requireNotSuperseded(removal.change(), arrival));
+    }
+
     private void requireNoLaterChange(Object resource, Arrival arrival) {
-        LastChange change = changesByResource.getOrDefault(resource, new LastChange(unknownChangeTimeMs, null));
+        requireNotSuperseded(
+                changesByResource.getOrDefault(resource, new LastChange(unknownChangeTimeMs, null)), arrival);
+    }
+
+    private static void requireNotSuperseded(LastChange change, Arrival arrival) {
         long delayMs = change.clusterTimeMs() - arrival.clusterTimeMs();
         if (delayMs > TOLERANCE_MS && !Long.valueOf(arrival.connectionId()).equals(change.connectionId())) {
             // A client that still waits repeats the request after this error.

@@ -14,6 +14,7 @@ import io.tierlog.metadata.SavedProducers;
 import io.tierlog.metadata.TailExtent;
 import io.tierlog.metadata.TailStream;
 import io.tierlog.metadata.access.AclEntry;
+import io.tierlog.metadata.access.AclFilter;
 import io.tierlog.metadata.access.AuditAction;
 import io.tierlog.metadata.access.QuotaEntity;
 import io.tierlog.metadata.access.Requester;
@@ -349,8 +350,20 @@ public sealed interface ControllerRequest<R> {
     record AlterScramCredential(
             ScramIdentity identity, @Nullable ScramCredential credential) implements ControllerRequest<Done> {}
 
-    /** Removes and then adds ACL bindings; a binding that is already absent or present is ignored. */
-    record AlterAcls(List<AclEntry> addedAcls, List<AclEntry> removedAcls) implements ControllerRequest<Done> {}
+    /**
+     * Removes and then adds ACL bindings; a binding that is already absent or present is ignored.
+     *
+     * @param removalFilter the filter that selected {@code removedAcls}. It supersedes the delayed additions that it matches; a
+     *     removal without one supersedes all
+     */
+    record AlterAcls(
+            List<AclEntry> addedAcls,
+            List<AclEntry> removedAcls,
+            @AddedField @Nullable AclFilter removalFilter) implements ControllerRequest<Done> {
+        public AlterAcls(List<AclEntry> addedAcls, List<AclEntry> removedAcls) {
+            this(addedAcls, removedAcls, null);
+        }
+    }
 
     /** Sets and removes the quotas of one entity. */
     record AlterQuotas(

@@ -5,6 +5,7 @@ import io.tierlog.metadata.MetadataImage;
 import io.tierlog.metadata.MetadataLimits;
 import io.tierlog.metadata.access.AccessPolicy;
 import io.tierlog.metadata.access.AclEntry;
+import io.tierlog.metadata.access.AclFilter;
 import io.tierlog.metadata.rpc.ChangeOrigin;
 import io.tierlog.metadata.rpc.ControllerRequest;
 import io.tierlog.server.api.DurableChanges;
@@ -15,8 +16,6 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
-import org.apache.kafka.common.acl.AccessControlEntry;
-import org.apache.kafka.common.acl.AclBinding;
 import org.apache.kafka.common.acl.AclBindingFilter;
 import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.acl.AclPermissionType;
@@ -32,7 +31,6 @@ import org.apache.kafka.common.requests.DeleteAclsResponse;
 import org.apache.kafka.common.requests.DescribeAclsRequest;
 import org.apache.kafka.common.requests.DescribeAclsResponse;
 import org.apache.kafka.common.resource.PatternType;
-import org.apache.kafka.common.resource.ResourcePattern;
 import org.apache.kafka.common.resource.ResourcePatternFilter;
 import org.apache.kafka.common.resource.ResourceType;
 import org.jspecify.annotations.Nullable;
@@ -58,7 +56,7 @@ public final class AclHandlers {
                 .thenApply(acls -> new DescribeAclsResponseData()
                         .setErrorMessage(null)
                         .setResources(DescribeAclsResponse.aclsResources(
-                                acls.stream().map(AclHandlers::convertToBinding).toList())));
+                                acls.stream().map(AclEntry::toBinding).toList())));
     }
 
     public CompletableFuture<CreateAclsResponseData> createAcls(RequestContext context, CreateAclsRequest request) {
@@ -89,7 +87,6 @@ public final class AclHandlers {
             AtomicInteger matchCount = new AtomicInteger();
             for (AclBindingFilter filter : request.filters()) {
                 var result = new DeleteAclsResponseData.DeleteAclsFilterResult().setErrorMessage(null);
-                boolean isFirstFilter = response.filterResults().isEmpty();
                 response.filterResults().add(result);
                 collector.addOperation(
                         () -> {
@@ -103,27 +100,25 @@ public final class AclHandlers {
                                     -selectCandidates(image, filter).size());
                             List<AclEntry> acls = findBindings(image, filter);
                             matchCount.addAndGet(acls.size());
-                            return removeBindings(context.getOrigin(), acls, isFirstFilter);
+                            return removeBindings(context.getOrigin(), acls, AclFilter.fromBindingFilter(filter));
                         },
                         acls -> acls.forEach(acl -> result.matchingAcls()
-                                .add(DeleteAclsResponse.matchingAcl(convertToBinding(acl), ApiError.NONE))),
+                                .add(DeleteAclsResponse.matchingAcl(acl.toBinding(), ApiError.NONE))),
                         (code, message) -> result.setErrorCode(code).setErrorMessage(message));
             }
             return collector.completeWith(response);
         });
     }
 
-    /** With {@code sendsEmptyRemoval}, the controller learns of a filter without a match too, and refuses delayed additions. */
+    /** The controller receives {@code filter} even if {@code acls} is empty, and refuses the delayed additions that it matches. */
     private CompletableFuture<List<AclEntry>> removeBindings(
-            ChangeOrigin origin, List<AclEntry> acls, boolean sendsEmptyRemoval) {
+            ChangeOrigin origin, List<AclEntry> acls, AclFilter filter) {
         CompletableFuture<?> removal = CompletableFuture.completedFuture(true);
-        for (int start = 0;
-                start < acls.size() || (start == 0 && sendsEmptyRemoval);
-                start += MetadataLimits.MAX_ACLS_PER_REQUEST) {
+        for (int start = 0; start < acls.size() || start == 0; start += MetadataLimits.MAX_ACLS_PER_REQUEST) {
             List<AclEntry> part =
                     acls.subList(start, Math.min(acls.size(), start + MetadataLimits.MAX_ACLS_PER_REQUEST));
             removal = removal.thenCompose(_ -> metadata.callController(
-                    new ControllerRequest.AlterAcls(List.of(), List.copyOf(part)).withOrigin(origin)));
+                    new ControllerRequest.AlterAcls(List.of(), List.copyOf(part), filter).withOrigin(origin)));
         }
         // A request without a match waits too, because it may repeat a removal that is not durable yet.
         return removal.thenCompose(_ -> DurableChanges.awaitSnapshot(metadata)).thenApply(_ -> acls);
@@ -131,7 +126,7 @@ public final class AclHandlers {
 
     private static List<AclEntry> findBindings(MetadataImage image, AclBindingFilter filter) {
         return selectCandidates(image, filter).stream()
-                .filter(acl -> filter.matches(convertToBinding(acl)))
+                .filter(acl -> filter.matches(acl.toBinding()))
                 .toList();
     }
 
@@ -166,11 +161,5 @@ public final class AclHandlers {
                 creation.host(),
                 AclOperation.fromCode(creation.operation()),
                 AclPermissionType.fromCode(creation.permissionType()));
-    }
-
-    private static AclBinding convertToBinding(AclEntry acl) {
-        return new AclBinding(
-                new ResourcePattern(acl.resourceType(), acl.resourceName(), acl.patternType()),
-                new AccessControlEntry(acl.principal(), acl.host(), acl.operation(), acl.permissionType()));
     }
 }

@@ -1,20 +1,21 @@
 package io.tierlog.simulation.control;
 
-import static io.tierlog.simulatedio.ExpectedFailures.assertPromise;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tierlog.common.PartitionId;
 import io.tierlog.common.RequestException;
 import io.tierlog.metadata.access.AclEntry;
+import io.tierlog.metadata.access.AclFilter;
 import io.tierlog.metadata.access.Requester;
 import io.tierlog.metadata.rpc.ChangeOrigin;
 import io.tierlog.metadata.rpc.ControllerRequest;
-import io.tierlog.simulatedio.ExpectedFailure;
 import io.tierlog.simulatedio.SimulatedNode;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.acl.AclPermissionType;
 import org.apache.kafka.common.protocol.Errors;
@@ -66,7 +67,6 @@ class SupersededRequestTest {
     }
 
     @Test
-    @ExpectedFailure("A delayed removal of ACLs hides a later revocation from the next grant of its connection")
     void refusesAGrantAfterARevocationAndADelayedRemovalOfItsOwnConnection() {
         ChangeOrigin delayed = createOrigin(1);
         cluster.simulation.runFor(DELAY);
@@ -75,21 +75,66 @@ class SupersededRequestTest {
 
         Errors error = alterAcls(delayed, List.of(createGrant("events", "User:a")), List.of());
 
-        assertPromise(() -> assertThat(error).isEqualTo(Errors.NOT_CONTROLLER));
+        assertThat(error).isEqualTo(Errors.NOT_CONTROLLER);
     }
 
     @Test
-    @ExpectedFailure("Every removal of ACLs supersedes every waiting grant")
     void acceptsAGrantAfterTheRemovalOfAnUnrelatedAcl() {
         List<AclEntry> unrelatedAcls = List.of(createGrant("other", "User:b"));
         assertThat(alterAcls(createOrigin(2), unrelatedAcls, List.of())).isEqualTo(Errors.NONE);
         ChangeOrigin delayed = createOrigin(1);
         cluster.simulation.runFor(DELAY);
-        assertThat(alterAcls(createOrigin(2), List.of(), unrelatedAcls)).isEqualTo(Errors.NONE);
+        assertThat(sendRequest(createRemoval(unrelatedAcls, "other").withOrigin(createOrigin(2))))
+                .isEqualTo(Errors.NONE);
 
         Errors error = alterAcls(delayed, List.of(createGrant("events", "User:a")), List.of());
 
-        assertPromise(() -> assertThat(error).isEqualTo(Errors.NONE));
+        assertThat(error).isEqualTo(Errors.NONE);
+    }
+
+    @Test
+    void refusesOnlyTheGrantsThatTheFilterOfAnotherConnectionMatches() {
+        ChangeOrigin delayed = createOrigin(1);
+        cluster.simulation.runFor(DELAY);
+        cluster.sendRequest(createRemoval(List.of(), "events").withOrigin(createOrigin(2)));
+        cluster.sendRequest(createRemoval(List.of(), "events").withOrigin(delayed));
+        cluster.sendRequest(createRemoval(List.of(), "other").withOrigin(delayed));
+
+        assertThat(addGrant(delayed, "events")).isEqualTo(Errors.NOT_CONTROLLER);
+        assertThat(addGrant(delayed, "*")).isEqualTo(Errors.NOT_CONTROLLER);
+        assertThat(addGrant(delayed, "other")).isEqualTo(Errors.NONE);
+        assertThat(addGrant(createOrigin(1), "events")).isEqualTo(Errors.NONE);
+    }
+
+    @Test
+    void refusesAGrantAfterTheEvictionOfTheFilterThatMatchesIt() {
+        ChangeOrigin delayed = createOrigin(1);
+        cluster.simulation.runFor(DELAY);
+        cluster.sendRequest(createRemoval(List.of(), "events").withOrigin(createOrigin(2)));
+        for (int batchIndex = 0; batchIndex < 101; batchIndex++) {
+            cluster.simulation.await(CompletableFuture.allOf(IntStream.range(0, 100)
+                            .mapToObj(_ -> cluster.brokers
+                                    .get(1)
+                                    .client
+                                    .sendRequest(
+                                            createRemoval(List.of(), "other").withOrigin(delayed)))
+                            .toArray(CompletableFuture[]::new))
+                    .thenApply(_ -> true));
+        }
+
+        assertThat(addGrant(delayed, "events")).isEqualTo(Errors.NOT_CONTROLLER);
+        assertThat(addGrant(createOrigin(1), "events")).isEqualTo(Errors.NONE);
+    }
+
+    @Test
+    void rejectsADelayedGrantWithTheValuesOfAFilterAsInvalid() {
+        ChangeOrigin delayed = createOrigin(1);
+        cluster.simulation.runFor(DELAY);
+        cluster.sendRequest(createRemoval(List.of(), "events").withOrigin(createOrigin(2)));
+        AclEntry acl = new AclEntry(
+                ResourceType.ANY, PatternType.MATCH, "events", "User:a", "*", AclOperation.ANY, AclPermissionType.ANY);
+
+        assertThat(alterAcls(delayed, List.of(acl), List.of())).isEqualTo(Errors.INVALID_REQUEST);
     }
 
     @Test
@@ -161,6 +206,25 @@ class SupersededRequestTest {
                 "*",
                 AclOperation.READ,
                 AclPermissionType.ALLOW);
+    }
+
+    /** Returns a removal whose filter matches every binding that applies to {@code topicName}. */
+    private static ControllerRequest.AlterAcls createRemoval(List<AclEntry> removedAcls, String topicName) {
+        return new ControllerRequest.AlterAcls(
+                List.of(),
+                removedAcls,
+                new AclFilter(
+                        ResourceType.TOPIC,
+                        PatternType.MATCH,
+                        topicName,
+                        null,
+                        null,
+                        AclOperation.ANY,
+                        AclPermissionType.ANY));
+    }
+
+    private Errors addGrant(ChangeOrigin origin, String topicName) {
+        return alterAcls(origin, List.of(createGrant(topicName, "User:a")), List.of());
     }
 
     private Errors alterAcls(ChangeOrigin origin, List<AclEntry> addedAcls, List<AclEntry> removedAcls) {

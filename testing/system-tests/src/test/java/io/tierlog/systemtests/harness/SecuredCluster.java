@@ -101,13 +101,21 @@ public record SecuredCluster(TestCluster cluster, TestAuthority authority, TestC
 
     /** Opens a TLS connection to broker 1. */
     public RawConnection openConnection() throws IOException {
-        Endpoint address = cluster.getLayout().getAddress(NodeName.nameBroker(1));
+        return openConnection(NodeName.nameBroker(1));
+    }
+
+    private RawConnection openConnection(NodeName broker) throws IOException {
+        Endpoint address = cluster.getLayout().getAddress(broker);
         return new RawConnection(createTlsContext().getSocketFactory().createSocket(address.host(), address.port()));
     }
 
     /** Opens a connection to broker 1 on which {@code userName} is logged in. */
     public RawConnection openSession(String userName) throws IOException {
-        RawConnection connection = openConnection();
+        return openSession(NodeName.nameBroker(1), userName);
+    }
+
+    public RawConnection openSession(NodeName broker, String userName) throws IOException {
+        RawConnection connection = openConnection(broker);
         assertThat(logIn(connection, userName, PASSWORD)).isEqualTo(Errors.NONE);
         return connection;
     }
