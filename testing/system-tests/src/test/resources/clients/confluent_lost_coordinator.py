@@ -1,4 +1,4 @@
-"""Commits offset 1 in a transaction, and offset 2 once a broker has left the metadata. Arguments: BOOTSTRAP_SERVERS NAME."""
+"""Commits offset 1 in a transaction, and offset 2 once a broker has left the metadata. Arguments: BOOTSTRAP_SERVERS NAME [SOFTWARE_NAME]."""
 
 import os
 import sys
@@ -6,9 +6,12 @@ import time
 
 from confluent_kafka import Consumer, KafkaException, Producer, TopicPartition
 
-bootstrap_servers, name = sys.argv[1:]
+bootstrap_servers, name = sys.argv[1:3]
 group_metadata = Consumer({"bootstrap.servers": bootstrap_servers, "group.id": name}).consumer_group_metadata()
-producer = Producer({"bootstrap.servers": bootstrap_servers, "transactional.id": name + "-writer"})
+settings = {"bootstrap.servers": bootstrap_servers, "transactional.id": name + "-writer"}
+if len(sys.argv) > 3:
+    settings["client.software.name"] = sys.argv[3]
+producer = Producer(settings)
 
 
 def commit_offset(offset):

@@ -249,6 +249,16 @@ abstract class KnownIssueFixture {
                 .isPresent();
     }
 
+    /** Like {@link #commitOffset} for the group {@code billing}, without a retry. */
+    boolean tryCommitOnce(long offset) {
+        var connection = cluster.connectToLeader(getOffsetsPartition());
+        return awaitResult(connection.callBroker(
+                        _ -> sendCommit(
+                                cluster.getBroker(connection.getBrokerId()).getCoordinator(), "billing", offset),
+                        Duration.ofSeconds(30)))
+                .isPresent();
+    }
+
     CompletableFuture<?> sendCommit(GroupCoordinator coordinator, String groupId, long offset) {
         OffsetCommitRequestData request = new OffsetCommitRequestData()
                 .setGroupId(groupId)

@@ -56,15 +56,6 @@ class SlowCommitTest extends KnownIssueFixture {
         assertThat(joinGroup("third")).isLessThanOrEqualTo(1_000);
     }
 
-    private boolean tryCommitOnce(long offset) {
-        var connection = cluster.connectToLeader(getOffsetsPartition());
-        return awaitResult(connection.callBroker(
-                        _ -> sendCommit(
-                                cluster.getBroker(connection.getBrokerId()).getCoordinator(), "billing", offset),
-                        Duration.ofSeconds(30)))
-                .isPresent();
-    }
-
     /** Returns the heartbeat interval in milliseconds. */
     private int joinGroup(String groupId) {
         var origin = new RequestOrigin("consumer", "host", (short) 1, _ -> true, 0);

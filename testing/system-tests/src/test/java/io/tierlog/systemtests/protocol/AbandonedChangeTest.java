@@ -114,9 +114,7 @@ class AbandonedChangeTest {
     void dropsResetOfGroupOffsets() throws Exception {
         createTopic("consumed");
         TopicPartition partition = new TopicPartition("consumed", 0);
-        admin.alterConsumerGroupOffsets("billing", Map.of(partition, new OffsetAndMetadata(100)))
-                .all()
-                .get();
+        commitOffset("billing", partition, 100);
         var topic = new OffsetCommitRequestData.OffsetCommitRequestTopic()
                 .setName(partition.topic())
                 .setPartitions(
@@ -130,12 +128,51 @@ class AbandonedChangeTest {
                 9,
                 1));
 
-        long offset = admin.listConsumerGroupOffsets("billing")
+        assertThat(fetchOffset("billing", partition)).isEqualTo(100);
+    }
+
+    /** A deletion of that size is dated by the previous request of its connection, and refused after a later change. */
+    @Test
+    @ExpectedFailure("A change of group offsets above 1 MiB is neither probed nor ordered against later commits")
+    void keepsALaterCommitAfterADelayedLargeReset() throws Exception {
+        createTopic("large");
+        TopicPartition partition = new TopicPartition("large", 0);
+        var topic = new OffsetCommitRequestData.OffsetCommitRequestTopic().setName(partition.topic());
+        for (int index = 0; index < 300; index++) {
+            topic.partitions()
+                    .add(new OffsetCommitRequestData.OffsetCommitRequestPartition()
+                            .setPartitionIndex(index)
+                            .setCommittedMetadata("x".repeat(4_000)));
+        }
+        var reset = new OffsetCommitRequestData()
+                .setGroupId("reporting")
+                .setGenerationIdOrMemberEpoch(-1)
+                .setTopics(List.of(topic));
+        commitOffset("reporting", partition, 50);
+        try (RawConnection delayed = new RawConnection(CLUSTER.getLayout().getAddress(NodeName.nameBroker(1)))) {
+            delayed.call(new ApiVersionsRequestData(), 0);
+            Thread.sleep(2_000);
+            commitOffset("reporting", partition, 100);
+
+            delayed.call(reset, 9);
+        }
+
+        long offset = fetchOffset("reporting", partition);
+        assertPromise(() -> assertThat(offset).isEqualTo(100));
+    }
+
+    private static void commitOffset(String groupId, TopicPartition partition, long offset) throws Exception {
+        admin.alterConsumerGroupOffsets(groupId, Map.of(partition, new OffsetAndMetadata(offset)))
+                .all()
+                .get();
+    }
+
+    private static long fetchOffset(String groupId, TopicPartition partition) throws Exception {
+        return admin.listConsumerGroupOffsets(groupId)
                 .partitionsToOffsetAndMetadata()
                 .get()
                 .get(partition)
                 .offset();
-        assertThat(offset).isEqualTo(100);
     }
 
     private static void sendAbandonedFrame(byte[] frame) throws Exception {

@@ -1,9 +1,11 @@
 package io.tierlog.systemtests.recovery;
 
+import static io.tierlog.simulatedio.ExpectedFailures.assertPromise;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tierlog.cli.cluster.NodeName;
 import io.tierlog.objectstore.ObjectStore;
+import io.tierlog.simulatedio.ExpectedFailure;
 import io.tierlog.systemtests.harness.CommandResult;
 import io.tierlog.systemtests.harness.Conditions;
 import io.tierlog.systemtests.harness.Programs;
@@ -97,6 +99,17 @@ class RecoveryCommandIssuesTest extends DiskSwapFixture {
         assertThat(result.requireExitCode(1).stderr()).contains("serves clients");
     }
 
+    @Test
+    @ExpectedFailure("A restore takes paused brokers without a running controller for lost machines")
+    void refusesARestoreWhileTheBrokersArePaused(@TempDir Path directory) throws Exception {
+        Path configFile = writeDuringAControllerFault(directory, cluster::killNodes);
+        cluster.pauseNodes(cluster.listNodes(NodeName.Kind.BROKER));
+
+        CommandResult result = Programs.runTierlog("restore", "--config", configFile.toString());
+
+        assertPromise(() -> assertThat(result.exitCode()).isOne());
+    }
+
     private static void copyWithoutFirstBatch(Path file) throws IOException {
         byte[] content = Files.readAllBytes(file);
         RecordBatch batch =
@@ -115,6 +128,15 @@ class RecoveryCommandIssuesTest extends DiskSwapFixture {
     }
 
     private CommandResult restoreBesideRunningBrokers(Path directory, ThrowingConsumer<NodeName> controllerFault)
+            throws Exception {
+        return Programs.runTierlog(
+                "restore",
+                "--config",
+                writeDuringAControllerFault(directory, controllerFault).toString());
+    }
+
+    /** Starts the cluster, and returns the settings file of a controller with an empty directory. */
+    private Path writeDuringAControllerFault(Path directory, ThrowingConsumer<NodeName> controllerFault)
             throws Exception {
         startCluster(3);
         produceValues(1);
@@ -135,7 +157,6 @@ class RecoveryCommandIssuesTest extends DiskSwapFixture {
             producer.send(new ProducerRecord<>(PARTITION.topic(), "during the fault"))
                     .get();
         }
-
-        return Programs.runTierlog("restore", "--config", configFile.toString());
+        return configFile;
     }
 }

@@ -1,8 +1,10 @@
 package io.tierlog.systemtests.scenarios;
 
+import static io.tierlog.simulatedio.ExpectedFailures.assertPromise;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tierlog.cli.cluster.NodeName;
+import io.tierlog.simulatedio.ExpectedFailure;
 import io.tierlog.systemtests.harness.Conditions;
 import io.tierlog.systemtests.harness.NodeSettings;
 import io.tierlog.systemtests.harness.TestCluster;
@@ -116,6 +118,31 @@ class SupersededChangeTest {
         }
     }
 
+    @Test
+    @ExpectedFailure(
+            value = "The deletion of an unknown topic does not reach the controller, and supersedes no creation",
+            timingDependent = true)
+    void refusesACreationThatWaitedDuringADeletionOfTheAbsentTopic() throws Exception {
+        CreateTopicsResponseData response;
+        try (RawConnection delayed = openConnection(BROKER)) {
+            CLUSTER.pauseNodes(BROKER);
+            try {
+                delayed.sendRequest(createCreation("revived"), 5);
+                Thread.sleep(CLIENT_TIMEOUT);
+                try (RawConnection connection = openConnection(OTHER_BROKER)) {
+                    connection.sendRequest(createDeletion(List.of("revived")), 5);
+                    assertThat(receiveError(connection, "revived")).isEqualTo(Errors.UNKNOWN_TOPIC_OR_PARTITION);
+                }
+            } finally {
+                CLUSTER.resumeNodes(BROKER);
+            }
+            response = delayed.receiveResponse();
+        }
+
+        Errors error = Errors.forCode(response.topics().find("revived").errorCode());
+        assertPromise(() -> assertThat(error).isNotEqualTo(Errors.NONE));
+    }
+
     private static void assertRefusalAndRetry(RawConnection connection, String name) throws Exception {
         assertThat(receiveError(connection, name)).isEqualTo(Errors.NOT_CONTROLLER);
         // Until its image is current again, a broker that was cut off closes each connection that sends a request.
@@ -136,13 +163,7 @@ class SupersededChangeTest {
         try (RawConnection connection = openConnection(OTHER_BROKER)) {
             connection.sendRequest(createDeletion(List.of(name)), 5);
             assertThat(receiveError(connection, name)).isEqualTo(Errors.NONE);
-            var creation = new CreateTopicsRequestData().setTimeoutMs(60_000);
-            creation.topics()
-                    .add(new CreateTopicsRequestData.CreatableTopic()
-                            .setName(name)
-                            .setNumPartitions(1)
-                            .setReplicationFactor((short) 1));
-            CreateTopicsResponseData response = connection.call(creation, 5);
+            CreateTopicsResponseData response = connection.call(createCreation(name), 5);
             assertThat(response.topics().find(name).errorCode()).isZero();
         }
     }
@@ -151,6 +172,16 @@ class SupersededChangeTest {
         RawConnection connection = new RawConnection(CLUSTER.getLayout().getAddress(broker));
         connection.call(new ApiVersionsRequestData(), 0);
         return connection;
+    }
+
+    private static CreateTopicsRequestData createCreation(String name) {
+        var creation = new CreateTopicsRequestData().setTimeoutMs(60_000);
+        creation.topics()
+                .add(new CreateTopicsRequestData.CreatableTopic()
+                        .setName(name)
+                        .setNumPartitions(1)
+                        .setReplicationFactor((short) 1));
+        return creation;
     }
 
     private static DeleteTopicsRequestData createDeletion(List<String> names) {

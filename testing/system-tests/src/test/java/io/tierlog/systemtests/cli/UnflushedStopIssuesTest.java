@@ -1,0 +1,79 @@
+package io.tierlog.systemtests.cli;
+
+import static io.tierlog.simulatedio.ExpectedFailures.assertPromise;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tierlog.cli.cluster.NodeName;
+import io.tierlog.simulatedio.ExpectedFailure;
+import io.tierlog.systemtests.harness.CommandResult;
+import io.tierlog.systemtests.harness.Conditions;
+import io.tierlog.systemtests.harness.Programs;
+import io.tierlog.systemtests.harness.TestClients;
+import io.tierlog.systemtests.harness.TestCluster;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.common.TopicPartition;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+/** The only broker stops with a record that no uploaded segment has. */
+class UnflushedStopIssuesTest {
+    private static final TopicPartition PARTITION = new TopicPartition("events", 0);
+
+    @RegisterExtension
+    final TestCluster cluster = new TestCluster().setControllerCount(1).setBrokerCount(1);
+
+    @Test
+    @ExpectedFailure("cluster stop exits with 0 after a failed flush")
+    void failsAStopThatCannotFlush() throws Exception {
+        startWithRecord();
+        cluster.killNodes(NodeName.nameController(1));
+
+        CommandResult result = Programs.runTierlog(
+                "cluster",
+                "stop",
+                "--directory=" + cluster.getDirectory().getPath(),
+                "--flush-timeout-seconds=2",
+                "--json");
+
+        assertThat(result.parseJson().get("flushed").asBoolean()).isFalse();
+        assertPromise(() -> assertThat(result.exitCode()).isOne());
+    }
+
+    /** The leader uploads for a reader's query at most once in 30 s, so the test passes if its set-up takes longer. */
+    @Test
+    @ExpectedFailure(
+            value = "A reader keeps a latest offset whose records it cannot serve while the brokers are down",
+            timingDependent = true)
+    void reachesTheLatestOffsetOfAReaderAfterTheBrokerHasFailed() throws Exception {
+        cluster.setReaderCount(1);
+        TestClients clients = startWithRecord();
+        TestClients readers = cluster.createReaderClients();
+        Conditions.waitUntil(
+                "the reader has the latest offset", () -> readers.getOffset(PARTITION, OffsetSpec.latest()) == 1);
+        assertThat(readers.readValues(PARTITION)).containsExactly("first");
+        clients.produceValues(PARTITION, List.of("second"));
+        assertThat(readers.getOffset(PARTITION, OffsetSpec.latest())).isEqualTo(2);
+        cluster.killNodes(NodeName.nameBroker(1));
+
+        try (var consumer = readers.createConsumer(Map.of())) {
+            consumer.assign(List.of(PARTITION));
+            consumer.seek(PARTITION, 1);
+            long endOffset = consumer.endOffsets(List.of(PARTITION)).get(PARTITION);
+            consumer.poll(Duration.ofSeconds(5));
+
+            long position = consumer.position(PARTITION);
+            assertPromise(() -> assertThat(position).isEqualTo(endOffset));
+        }
+    }
+
+    private TestClients startWithRecord() throws Exception {
+        TestClients clients = cluster.start();
+        clients.createTopic(new NewTopic(PARTITION.topic(), 1, (short) 1));
+        clients.produceValues(PARTITION, List.of("first"));
+        return clients;
+    }
+}
