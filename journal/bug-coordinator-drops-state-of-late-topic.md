@@ -15,3 +15,5 @@ group offsets were gone, and a committed transaction was aborted in it.
 (`MetadataImage.mayRegainTopic`). `RestoreIssuesTest.keepsTheOffsetsOfATopicWhoseBrokersStartAfterDeletionIsEnabled` failed before that. Meanwhile the offsets of topics that were created and purged since the restore keep their memory.
 
 **Remains.** The offsets are still dropped if only brokers that the snapshot lacks know the topic: nothing shows that they exist. A pending marker is dropped at `enable-deletion`, because its producer would otherwise wait for a broker that may never return.
+
+**Expected to fail.** The two `…AfterDeletionIsEnabled` tests of `CoordinatorRestoreIssuesTest`. The offsets are lost only if the coordinator's disks are too, because those list the new brokers.

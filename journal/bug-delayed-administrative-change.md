@@ -21,3 +21,5 @@ A response of 16 MiB or more to a probed request closes the connection.
 **Remains.** The probe shows only that the TCP peer's socket was open when the change started, or up to 500 ms earlier. It does not cover a client that keeps its connection after a timeout (KafkaJS), or a change that
 waits inside the cluster after the probe. Behind a proxy, or without epoll, it detects only a close that has arrived. Requests above 1 MiB are not probed, because their responses can reach 16 MiB.
 [A later fix](bug-delayed-change-on-open-connection.md) covers most of these.
+
+**Expected to fail.** `AbandonedChangeTest.keepsALaterCommitAfterADelayedLargeReset` and `SupersededChangeTest.refusesACreationThatWaitedDuringADeletionOfTheAbsentTopic`.

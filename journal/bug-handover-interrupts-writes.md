@@ -8,3 +8,5 @@
 - **Cost.** A partition's writes pause for one more commit and upload during a graceful stop.
 - **What remains.** Uploads that take more than 0.5 s, and the other changes of leader, such as the return to the preferred one, still interrupt writes in progress. Idempotent producers with `acks=all` are not affected.
   One rerun of the rolling restart lost no record, and still had 13 duplicates; they were not traced to their leader changes.
+
+**Expected to fail.** `LeaderChangeIssuesTest.failsNoStoredWriteWhenThePreferredLeaderReturns` and `keepsARecordThatOnlyTheLeaderHasAcknowledged`.

@@ -18,3 +18,5 @@ Probing all the time costs requests on an idle cluster.
 **Cost.** In an outage each broker tries one more PUT per second, within the limit of its circuit breaker.
 
 **What remains.** A broker that can send an empty object but no large one keeps its partitions. `/ready` stays 200, since the broker still serves as a follower. Partitions without the setting do not move.
+
+**Expected to fail.** `PartialFailureIssuesTest.acceptsWritesWhileTheLeaderCanUploadOnlyEmptyObjects`.

@@ -16,3 +16,5 @@ earlier version of the test could miss the defect.
 **Cost.** A producer that waits for more than 5 s between its offsets and its commit reconnects once.
 
 **What remains.** A binding that sets another software name is not covered. The connection is closed once, so a hang that begins later than 5 s after AddOffsetsToTxn is not ended, and the test application keeps its workaround.
+
+**Expected to fail.** `LibrdkafkaIssuesTest.continuesTransactionsOfABindingWithAnotherSoftwareName`.

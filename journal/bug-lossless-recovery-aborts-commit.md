@@ -16,3 +16,5 @@ begins there, whatever was lost. Staged offsets store their transaction's number
 **Cost.** Before KIP-890 and without `remote.ack.enable`, one more request and one more coordinator record for each partition of a transaction. No client waits for them.
 
 **What remains.** The report is repeated only every 5 s. If it fails or the commit overtakes it, and a recovery precedes the marker, the transaction is aborted there and counted, as before.
+
+**Expected to fail.** `CoordinatorRestoreIssuesTest.deliversAPendingCommitWhoseFirstBatchWasNotReported`.

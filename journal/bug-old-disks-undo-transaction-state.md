@@ -19,3 +19,5 @@ recover the partitions and continue hold.
 **Cost.** One to two PUTs for each such request, or up to a second in a store outage. While the store and the quorum are both unavailable, all transactions wait.
 
 **What remains.** A `restore` lacks what only the metadata log had witnessed. Old disks then go unnoticed if the bucket lacks those records too.
+
+**Expected to fail.** `CoordinatorRestoreIssuesTest.assignsNoProducerEpochTwiceAfterOldDisksReturn`.

@@ -7,3 +7,5 @@
 - **Test:** `StaleImageTest.acknowledgesNoRecordIntoADeletedTopicAfterAPause`, which failed without the fix. The tester's script has not been rerun.
 - **Cost:** One clock read per request, and up to 2 s after a pause.
 - **What remains:** Without an answer in 2 s, or in 10 s after a pause of 1.5 s, the requests start with the old image.
+
+**Expected to fail.** `PartialFailureIssuesTest.acknowledgesNoRecordIntoADeletedTopicAfterShortPauses`: pauses of 600 ms start no barrier, but delay the ticks by which a broker notices its isolation.

@@ -14,3 +14,5 @@ Asking a follower for its index was rejected: it needs another request type, and
 **Cost.** While the store fails, such a read fetches its batches twice, and those up to the last marker once.
 
 **What remains.** If a gap lies between the records and the local log, the read waits for the store.
+
+**Expected to fail.** `RemoteReadIssuesTest.answersAReadCommittedFetchBelowAGapDuringAStoreOutage`. It needs an aborted transaction; with a committed one the read succeeds.

@@ -8,3 +8,5 @@
 - **Test.** `SlowCommitTest.appliesARepeatedCommitOnlyWhenItCanNoLongerBeARetry` failed before the fix.
 - **Cost.** A rewind to exactly the offsets of a failed commit waits for up to 30 s.
 - **What remains.** The digests are lost with the coordinator, and a partition of the offsets topic keeps the latest 8,192.
+
+**Expected to fail.** `LeaderChangeIssuesTest.keepsALaterCommitAfterTheRetryOfAFailedOne`.

@@ -8,3 +8,5 @@
 - **Test.** `RecoveryCommandIssuesTest.refusesARestoreWhileBrokersAcknowledgeWritesWithoutAController` failed before the fix.
 - **Cost.** Up to 3 s and one more download of the snapshot. A rehearsal on a copy of the bucket needs `--dry-run`, or a network that does not reach the brokers.
 - **What remains.** Brokers that are paused, unreachable or missing from the snapshot give no answer, which no check can tell from a lost machine.
+
+**Expected to fail.** `RecoveryCommandIssuesTest.refusesARestoreWhileTheBrokersArePaused`.

@@ -15,3 +15,5 @@ all its offsets, and is rewritten from the cached entries if they encode to its 
 **Cost.** One further GET for each checked object in a page, outside the scrubber's rate.
 
 **What remains.** A damaged page that the cache lacks is reported, and not rebuilt from the footers.
+
+**Expected to fail.** `RemoteReadIssuesTest.servesTheSegmentsOfALostManifestPage`.
