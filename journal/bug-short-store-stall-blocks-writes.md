@@ -14,3 +14,5 @@ and `AvailabilityIssuesTest.resumesWritesSoonAfterAShortStoreStall`.
 **Cost.** More PUTs during a stall, within the limit of the circuit breaker.
 
 **What remains.** The controller does not hedge its snapshots and seals. A new stream, topic or leader that waits for one of them can wait for the timeout of a call that was sent during the stall.
+
+**Expected to fail.** `StoreCallIssuesTest.acceptsWritesToANewTopicSoonAfterAShortStoreStall`, whose write takes 12.8 s after a stall of 3 s.
