@@ -119,8 +119,12 @@ final class TailCollection {
         if (backlogBytes > 2 * resources.objectBytes()
                 && cursor.awaitsSegmentUploads(resources.clock().getMonotonicNanos())) {
             // The segment uploads take such a backlog once and in parallel, and the cursor follows the remote end
-            // offset.
-            cursor.closeSegment();
+            // offset. Later records stay in the open segment until then: a segment per pass would be uploaded more
+            // slowly
+            // than it is written.
+            if (!segment.isClosed()) {
+                cursor.closeSegment();
+            }
         } else if (!segment.isDamaged()) {
             int readBytes = BLOCKS_PER_DISK_READ * resources.blockBytes();
             remainingBytes -= Math.clamp(backlogBytes, 1, readBytes);

@@ -79,6 +79,23 @@ class RemoteAvailabilityTest extends KnownIssueFixture {
                 .isLessThan(10);
     }
 
+    /** Each segment costs round trips, so a segment per write can be uploaded more slowly than it is written. */
+    @Test
+    void closesNoFurtherSegmentWhileABacklogIsUploaded() {
+        writeBacklog();
+        store.clearFaults();
+        store.holdCalls(call -> call.key().endsWith(".segment"));
+        runForSeconds(10);
+        int segmentCount = countLeaderSegments();
+
+        for (int index = 0; index < 20; index++) {
+            simulation.await(sendBatch(cluster.connectToLeader(orders), orders, createBatch("small"), false));
+            runForSeconds(1);
+        }
+
+        assertThat(countLeaderSegments()).as("segments").isLessThanOrEqualTo(segmentCount + 2);
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void keepsWritingWithoutAQuorumAfterABurstThatTheStoreCouldNotTake(boolean controllersHang) {
@@ -180,6 +197,13 @@ class RemoteAvailabilityTest extends KnownIssueFixture {
             simulation.await(
                     sendBatch(cluster.connectToLeader(orders), orders, createBatch(createRandomValue(index)), false));
         }
+    }
+
+    private int countLeaderSegments() {
+        return cluster.getBroker(getState(orders).leaderId())
+                .findLog(orders)
+                .getSegments()
+                .size();
     }
 
     private static String createRandomValue(int seed) {
