@@ -261,6 +261,33 @@ class ConsumerProtocolTest {
         assertThat(broker.await(broker.fetchOffset(GROUP_ID))).isEqualTo(60);
     }
 
+    /** The Java consumer commits by topic name before it revokes, and repeats that after {@code STALE_MEMBER_EPOCH}. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void refusesPositionInDeletedTopicForItsSuccessor(boolean hasOtherOwner) {
+        Member member = new Member(null);
+        reconcileMembers(List.of(member));
+        broker.deleteTopic(FakeBroker.TOPIC);
+        broker.setTopic(FakeBroker.TOPIC, 6);
+        int partitionIndex = 0;
+        Member other = new Member(null);
+        if (hasOtherOwner) {
+            partitionIndex = other.exchangeHeartbeat().owned.getFirst().index();
+        }
+
+        var response = broker.await(broker.commitOffset(GROUP_ID, member.memberId, member.epoch, partitionIndex, 50));
+
+        assertThat(response.topics().getFirst().partitions().getFirst().errorCode())
+                .isEqualTo(Errors.UNKNOWN_TOPIC_OR_PARTITION.code());
+        assertThat(broker.await(broker.fetchOffset(GROUP_ID))).isEqualTo(-1);
+
+        reconcileMembers(hasOtherOwner ? List.of(member, other) : List.of(member));
+        int ownedIndex = member.owned.getFirst().index();
+        response = broker.await(broker.commitOffset(GROUP_ID, member.memberId, member.epoch, ownedIndex, 1));
+        assertThat(response.topics().getFirst().partitions().getFirst().errorCode())
+                .isEqualTo(Errors.NONE.code());
+    }
+
     @Test
     void givesReturningStaticMemberNoTopicOutsideItsNewSubscription() {
         IntStream.range(0, 3000).forEach(index -> broker.setTopic("other-" + index, 1));

@@ -24,6 +24,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -318,13 +319,26 @@ public final class ConsumerGroup implements Membership {
                 && !member.holdsSince(partitionId, member.epoch);
     }
 
-    /** A commit may overlap the heartbeat that raises the member's epoch, so an older epoch counts for partitions that it kept. */
+    /**
+     * Returns the partitions for which a commit of {@code memberId} may have the position in a deleted topic of the same name:
+     * the member does not hold them, but still holds the same index of a deleted topic.
+     */
+    public Predicate<PartitionId> selectSuccessorPartitions(String memberId) {
+        ConsumerMember member = members.findMember(memberId);
+        if (member == null) {
+            return _ -> false;
+        }
+        Set<Integer> deletedIndexes = member.listDeletedIndexes(imageSupplier.get());
+        return partitionId -> deletedIndexes.contains(partitionId.index()) && !member.holdsPartition(partitionId);
+    }
+
     @Override
     public boolean isRebalancing(String memberId) {
         ConsumerMember member = members.findMember(memberId);
         return member != null && !(member.revoking.isEmpty() && member.unconfirmed.isEmpty());
     }
 
+    /** A commit may overlap the heartbeat that raises the member's epoch, so an older epoch counts for partitions that it kept. */
     @Override
     public void validateCommit(OffsetCommitRequestData request, List<PartitionId> partitionIds) {
         ConsumerMember member = members.requireMember(request.memberId(), null);

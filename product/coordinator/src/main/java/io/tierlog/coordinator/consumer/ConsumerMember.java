@@ -14,10 +14,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.UUID;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.apache.kafka.common.requests.ConsumerGroupHeartbeatRequest;
 import org.jspecify.annotations.Nullable;
 
@@ -99,6 +102,18 @@ final class ConsumerMember {
     /** Returns whether the member has held {@code partitionId} without interruption since {@code memberEpoch}. */
     boolean holdsSince(PartitionId partitionId, int memberEpoch) {
         return assigned.getOrDefault(partitionId, revoking.getOrDefault(partitionId, Integer.MAX_VALUE)) <= memberEpoch;
+    }
+
+    boolean holdsPartition(PartitionId partitionId) {
+        return assigned.containsKey(partitionId) || revoking.containsKey(partitionId);
+    }
+
+    /** Returns the indexes of the partitions that the member holds in deleted topics. */
+    Set<Integer> listDeletedIndexes(MetadataImage image) {
+        return Stream.concat(assigned.keySet().stream(), revoking.keySet().stream())
+                .filter(partitionId -> image.getVisibleTopic(partitionId.topicId()) == null)
+                .map(PartitionId::index)
+                .collect(Collectors.toSet());
     }
 
     GroupRecord createRecord(String groupId) {

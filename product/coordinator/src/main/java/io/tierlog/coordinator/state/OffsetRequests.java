@@ -22,6 +22,7 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.apache.kafka.common.Uuid;
@@ -169,6 +170,9 @@ public final class OffsetRequests {
         Membership membership = table.findMembership(request.groupId());
         OffsetCommitResponseData response = new OffsetCommitResponseData();
         List<CommittedOffset> offsets = new ArrayList<>();
+        Predicate<PartitionId> isSuccessor = membership instanceof ConsumerGroup group
+                ? group.selectSuccessorPartitions(request.memberId())
+                : _ -> false;
         for (var requestTopic : request.topics()) {
             Topic topic = findTopic(imageSupplier.get(), requestTopic.topicId(), requestTopic.name());
             var responseTopic = new OffsetCommitResponseTopic()
@@ -187,6 +191,9 @@ public final class OffsetRequests {
                             : Errors.UNKNOWN_TOPIC_OR_PARTITION;
                 } else if (metadata.length() > config.maxOffsetMetadataLength()) {
                     error = Errors.OFFSET_METADATA_TOO_LARGE;
+                } else if (isSuccessor.test(new PartitionId(topic.topicId(), partition.partitionIndex()))) {
+                    // The Java consumer does not repeat its commit before a revocation after this error.
+                    error = producer == null ? Errors.UNKNOWN_TOPIC_OR_PARTITION : Errors.ILLEGAL_GENERATION;
                 } else if (membership instanceof ConsumerGroup members
                         && members.isHeldByOtherMember(
                                 request, new PartitionId(topic.topicId(), partition.partitionIndex()))) {
