@@ -11,4 +11,4 @@
   For a while it trusted the product's own count of missing disks, so that a wrong count would have passed.
 - **Cost.** With that many missing disks, the records of the last 20 to 40 ms before the crash are only exportable by default, also acknowledged ones, unless a tail object has them.
   In `SurvivingDiskTest.recoveryKeepsTheOnlyLogThatSurvivesARestore` that was 56 of 1,000 records, so the test now gives `--keep-unproven`.
-- **What remains.** The count misses a disk that returns as an old copy, and a lost broker that neither the snapshot nor any surviving disk knows. `--proven-only` covers both.
+- **What remains.** The count misses a disk that returns as an old copy, and a lost broker that neither the snapshot nor any surviving disk knows. `--proven-only` covers both, and is [the default with `remote.ack.enable`](bug-recovery-trusts-old-disks.md).

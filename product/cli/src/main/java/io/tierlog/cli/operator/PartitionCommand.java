@@ -83,7 +83,7 @@ public final class PartitionCommand {
                 names = "--proven-only",
                 order = 5,
                 description =
-                        "After a restore, keep a log only up to the high watermark on its disk. This is the default if min.insync.replicas or more broker disks are missing.")
+                        "After a restore, keep a log only up to the high watermark on its disk. This is the default with remote.ack.enable, or if min.insync.replicas or more broker disks are missing.")
         boolean provenOnly;
 
         @Option(

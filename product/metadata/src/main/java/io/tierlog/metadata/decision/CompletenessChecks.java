@@ -55,12 +55,16 @@ final class CompletenessChecks {
 
     /**
      * Returns whether a leader that the restored metadata lacks may have committed records that no running broker knows of. Its epoch
-     * marker was then on {@code minIsrSize} disks, which a reassignment may have put on any broker.
+     * marker was then on {@code minIsrSize} disks, which a reassignment may have put on any broker. Old copies of disks and
+     * unknown brokers cannot be counted, so with {@code remote.ack.enable}, whose acknowledged records the bucket proves, any count suffices.
      */
     boolean mayLackLeader(PartitionId partitionId, PartitionState state) {
         RestoreState restore = entry.getImage().restoreState();
         if (restore == null) {
             return false;
+        }
+        if (entry.requireTopic(partitionId.topicId()).config().remoteAckEnabled()) {
+            return true;
         }
         List<ReplicaDirectory> missingDirectories = restore.listMissingDirectories();
         long missingCount = restore.directories().stream()

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param tailExtents what the tail objects hold, in the order of the start offsets
  * @param segmentHoles the offsets between {@code remoteEndOffset} and {@code objectEndOffset} that no readable segment has
  * @param unreadableTail the offsets at whose unreadable tail objects the previous recovery has stopped
- * @param mayLackLeader whether enough disks are missing since a restore that a leader may have committed records without a trace
+ * @param mayLackLeader whether a recovery assumes that a leader has committed records without a trace before a restore
  */
 public record PartitionCopies(
         long remoteEndOffset,

@@ -46,7 +46,7 @@ public final class SurvivalCheck {
     private final Map<Integer, SimulatedDisk.Snapshot> detachedDisks = new LinkedHashMap<>();
     /** The partitions whose recovery the operator has confirmed without some replicas. */
     private final Set<PartitionId> confirmedPartitions = new HashSet<>();
-    /** The partitions that the operator has recovered without {@code --keep-unproven}, while the disks of a minimum ISR were missing. */
+    /** The partitions that the operator has recovered without {@code --keep-unproven}, while {@link #maySkipUnprovenRecords} held. */
     private final Set<PartitionId> provenOnlyPartitions = new HashSet<>();
 
     /** The offsets inside gaps whose records had a copy when the gap was recorded, unless an incident has destroyed it. */
@@ -101,7 +101,7 @@ public final class SurvivalCheck {
 
     /**
      * Returns whether the operator must omit {@code --keep-unproven}: after a restore, a disk has a record that a later leader
-     * has replaced. Only then, and only if the restore lacks the disks of a minimum ISR, may the next gap skip unproven records.
+     * has replaced. Only then, and only if {@link #maySkipUnprovenRecords} holds, may the next gap skip unproven records.
      */
     public boolean requireProvenRecovery(PartitionId partitionId) {
         CommitHistory commits = getCommits(partitionId);
@@ -113,7 +113,7 @@ public final class SurvivalCheck {
                         .anyMatch(stored -> stored.partitionId().equals(partitionId)
                                 && stored.offset() < commits.getEndOffset()
                                 && !commits.isCommitted(stored.offset(), stored.epoch()));
-        if (isRequired && lacksMinimumIsrSinceRestore(partitionId)) {
+        if (isRequired && maySkipUnprovenRecords(partitionId)) {
             provenOnlyPartitions.add(partitionId);
         } else {
             provenOnlyPartitions.remove(partitionId);
@@ -121,11 +121,15 @@ public final class SurvivalCheck {
         return isRequired;
     }
 
-    private boolean lacksMinimumIsrSinceRestore(PartitionId partitionId) {
+    /** Returns whether a restore lacks the disks of a minimum ISR, or the bucket proves the topic's acknowledged records. */
+    private boolean maySkipUnprovenRecords(PartitionId partitionId) {
         RestoreState restore = cluster.getImage().restoreState();
         return restore != null
-                && restore.listMissingDirectories().size()
-                        >= cluster.getPartition(partitionId).state().minIsrSize();
+                && (Objects.requireNonNull(cluster.getImage().getTopic(partitionId.topicId()))
+                                .config()
+                                .remoteAckEnabled()
+                        || restore.listMissingDirectories().size()
+                                >= cluster.getPartition(partitionId).state().minIsrSize());
     }
 
     /** Returns a number that increases whenever committed records of the partition may have become unreadable. */
@@ -142,7 +146,7 @@ public final class SurvivalCheck {
     public void checkGaps(PartitionId partitionId, List<OffsetRange> gaps, long unprovenOffset) {
         CommitHistory commits = getCommits(partitionId);
         long survivingEndOffset = getSurvivingEndOffset(partitionId);
-        long provenEndOffset = provenOnlyPartitions.remove(partitionId) && lacksMinimumIsrSinceRestore(partitionId)
+        long provenEndOffset = provenOnlyPartitions.remove(partitionId) && maySkipUnprovenRecords(partitionId)
                 ? Math.max(unprovenOffset, provenEndOffsets.getOrDefault(partitionId, 0L))
                 : Long.MAX_VALUE;
         long requiredEndOffset =

@@ -75,7 +75,7 @@ class IncompleteBucketIssuesTest extends KnownIssueFixture {
     }
 
     @Test
-    @ExpectedFailure("A restore shows records again that were deleted after its snapshot")
+    @ExpectedFailure("Without remote.ack.enable, a restore shows records again that were deleted after its snapshot")
     void servesNoRecordThatWasDeletedDuringAStoreOutage() {
         PartitionId orders = createTopic("orders", FIRST_BROKERS, LOCAL_ACK);
         produceValue(orders, "deleted");
@@ -94,7 +94,8 @@ class IncompleteBucketIssuesTest extends KnownIssueFixture {
     }
 
     @Test
-    @ExpectedFailure("After a restore, a lost broker that no snapshot and no disk knows is not counted as missing")
+    @ExpectedFailure(
+            "Without remote.ack.enable, a recovery does not count a lost broker that no snapshot and no disk knows")
     void servesNoOtherRecordAtAnOffsetThatAnUnknownBrokerHadCommitted() {
         killBrokers(List.of(4));
         sendToController(new ControllerRequest.UnregisterBroker(4));
