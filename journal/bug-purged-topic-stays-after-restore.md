@@ -6,4 +6,4 @@
 - **Fix.** The log is deleted if the restored metadata has had its topic and no longer has it.
 - **Test.** `PurgeAfterRestoreTest` failed before the fix.
 - **Cost.** None.
-- **What remains.** A stopped broker still keeps the log of a topic that was purged before the restored snapshot, which has no trace of it.
+- **What remains.** A topic that was purged before the restored snapshot has [its own fix](bug-purge-precedes-restored-snapshot.md).

@@ -63,6 +63,7 @@ public final class UnassignedLogs {
         Entry entry = new Entry(log, CompletableFuture.completedFuture(null));
         entry.awaitsAdoption = partition == null
                 && !isRemovedTopic(image, log.getPartitionId().topicId())
+                && !isRemovedSinceAssignment(image, log.getPartitionId())
                 && log.getEndOffset() > log.getStartOffset()
                 && PartitionState.getGeneration(log.getLastEpoch()) < image.generation();
         if (entry.awaitsAdoption) {
@@ -120,6 +121,15 @@ public final class UnassignedLogs {
         }
         log.delete();
         return true;
+    }
+
+    /**
+     * A registration adds the topics of this broker's stored assignments, unless the restored metadata is later than they are. So
+     * a topic that they have and the first image lacks was removed after them.
+     */
+    private boolean isRemovedSinceAssignment(MetadataImage firstImage, PartitionId partitionId) {
+        return firstImage.getTopic(partitionId.topicId()) == null
+                && cluster.getStoredAssignments().containsReplica(partitionId, cluster.getBrokerId());
     }
 
     private static boolean isRemovedTopic(MetadataImage image, UUID topicId) {

@@ -165,7 +165,6 @@ class RestoreIssuesTest extends KnownIssueFixture {
     }
 
     @Test
-    @ExpectedFailure("A broker that missed a purge keeps the log if the snapshot of a restore no longer has the topic")
     void erasesATopicThatWasPurgedBeforeTheSnapshot() {
         PartitionId orders = createTopic("orders", FIRST_BROKERS, LOCAL_ACK);
         produceValue(orders, "first");
@@ -183,8 +182,7 @@ class RestoreIssuesTest extends KnownIssueFixture {
         sendToController(new ControllerRequest.EnableDeletion());
         runForSeconds(60);
 
-        assertPromise(() ->
-                assertThat(hasLog.getAsBoolean()).as("broker 3 has the log").isFalse());
+        assertThat(hasLog.getAsBoolean()).as("broker 3 has the log").isFalse();
     }
 
     @Test
