@@ -130,8 +130,6 @@ class ConnectionOrderTest {
     }
 
     @Test
-    @ExpectedFailure(
-            "Before KIP-890, a delayed TxnOffsetCommit joins the next transaction if an earlier one had arrived")
     void commitsNoDelayedSecondOffsetOfAnAbortedTransaction() {
         broker.await(broker.commitOffset("billing", 10));
         broker.fixedConnectionNanos = broker.openConnection();
@@ -147,22 +145,23 @@ class ConnectionOrderTest {
         producer.endTransaction(true);
         broker.runFor(1000);
 
-        long offset = broker.await(broker.fetchOffset("billing"));
-        assertPromise(() -> assertThat(offset).isEqualTo(10));
+        assertThat(broker.await(broker.fetchOffset("billing"))).isEqualTo(10);
     }
 
     @Test
-    void refusesOnlyTheFirstOffsetAfterAnAbortWithoutOffsets() {
+    void refusesOnlyOneOffsetForEachAbort() {
         FakeProducer producer = new FakeProducer(broker, "writer");
         producer.usesKip890 = false;
         producer.addOffsetsPartition().stageOffset("billing", 5).endTransaction(false);
-        producer.addOffsetsPartition().stageOffset("billing", 6).endTransaction(false);
         producer.addOffsetsPartition().endTransaction(false);
         producer.addOffsetsPartition();
 
-        assertThat(broker.awaitRefusal(producer.sendOffset("billing", 0, 7)))
-                .isEqualTo(Errors.UNKNOWN_TOPIC_OR_PARTITION);
-        producer.stageOffset("billing", 7).endTransaction(true);
+        for (int abortIndex = 0; abortIndex < 2; abortIndex++) {
+            assertThat(broker.awaitRefusal(producer.sendOffset("billing", 0, 6)))
+                    .isEqualTo(Errors.UNKNOWN_TOPIC_OR_PARTITION);
+        }
+        producer.stageOffset("billing", 6).endTransaction(true);
+        producer.addOffsetsPartition().stageOffset("billing", 7).endTransaction(true);
         broker.runFor(1000);
 
         assertThat(broker.await(broker.fetchOffset("billing"))).isEqualTo(7);

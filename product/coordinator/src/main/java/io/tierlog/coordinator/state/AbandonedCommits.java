@@ -9,7 +9,7 @@ import java.util.SequencedMap;
 import org.apache.kafka.common.protocol.Errors;
 
 /**
- * Refuses one TxnOffsetCommit for each abort that keeps the producer's epoch and finds no offsets. KafkaJS aborts after a timeout without closing the
+ * Refuses one TxnOffsetCommit for each abort that keeps the producer's epoch. KafkaJS aborts after a timeout without closing the
  * connection, so the next request there may belong to the aborted transaction. Only a current one is repeated. Owned by the shard.
  */
 final class AbandonedCommits {
@@ -21,11 +21,10 @@ final class AbandonedCommits {
     private final SequencedMap<ProducerIdentity, Entry> entries = new LinkedHashMap<>();
 
     /** Records a marker, which may be a repetition. */
-    void recordOutcome(Outcome outcome, boolean hasOffsets) {
+    void recordOutcome(Outcome outcome) {
         Entry entry = entries.getOrDefault(outcome.producer(), new Entry(TransactionRequest.UNKNOWN_NUMBER, 0));
         if (!outcome.committed() && !outcome.endsEpoch() && outcome.number() > entry.lastNumber()) {
-            entries.putLast(
-                    outcome.producer(), new Entry(outcome.number(), entry.refusalCount() + (hasOffsets ? 0 : 1)));
+            entries.putLast(outcome.producer(), new Entry(outcome.number(), entry.refusalCount() + 1));
             if (entries.size() > MAX_PRODUCER_COUNT) {
                 entries.pollFirstEntry();
             }

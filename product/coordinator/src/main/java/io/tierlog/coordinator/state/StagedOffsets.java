@@ -187,7 +187,7 @@ public final class StagedOffsets implements TransactionParticipant.Log {
     @Override
     public CompletableFuture<?> appendMarker(Outcome outcome) {
         long producerId = outcome.producer().producerId();
-        abandonedCommits.recordOutcome(outcome, transactions.containsKey(producerId));
+        abandonedCommits.recordOutcome(outcome);
         if (outcome.committed()) {
             listRecords(producerId).forEach(this::commitOffsets);
         }
