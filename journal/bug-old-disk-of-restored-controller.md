@@ -24,6 +24,9 @@ cluster and reads its topics, instead of watching the directories for 30 s.
 whose voters have all been replaced since must be erased by the operator.
 
 **A copy from before the first start** equals a new restore, and led a quorum of its own while the others were down. A controller with such a directory now lists the bucket before it starts.
-If a snapshot of its generation exists, it moves the directory aside and waits for a leader. `RestoredControllerTest.leadsNoQuorumWithACopyFromBeforeItsFirstStart` failed before that. It costs one listing, of up to 10 s.
+If a snapshot of its generation exists, it moves the directory aside and waits for a leader. `RestoredControllerTest.leadsNoQuorumWithACopyFromBeforeItsFirstStart` failed before that.
+At first it started anyway if the listing failed, so the copy still led during a store outage; the test's second case shows that. It now repeats the listing. So the first start after a restore waits for the store, as every partition's first election does.
 
-**Remaining.** If that listing fails, or the generation has written no snapshot, the copy still leads until a broker or a snapshot halts it, and it can keep the others at the gate until it is erased. No log is discarded.
+**Remaining.** If the generation has run without writing any snapshot, the copy still leads until a broker or a snapshot halts it, and it can keep the others at the gate until it is erased. No log is discarded.
+With the other controllers down, its directory and the bucket then equal those of a new restore. A marker in the bucket before the first start would tell them apart, but a crash right after its PUT would make the real controller
+discard the only copy of the restored state. That was not built. `OldDiskTest.diskFromBeforeTheFirstStartElectsNobody` is expected to fail.

@@ -2,6 +2,7 @@ package io.tierlog.controller;
 
 import io.tierlog.common.config.ConfigException;
 import io.tierlog.common.config.NodeConfig;
+import io.tierlog.common.io.Futures;
 import io.tierlog.common.io.NodeEnvironment;
 import io.tierlog.controller.bucket.MetadataBucket;
 import io.tierlog.controller.raft.MemberReport;
@@ -9,6 +10,7 @@ import io.tierlog.controller.raft.RaftConfig;
 import io.tierlog.controller.raft.RatisConsensusLog;
 import io.tierlog.metadata.MetadataImage;
 import io.tierlog.metadata.access.AccessPolicy;
+import io.tierlog.objectformat.MetadataListing;
 import io.tierlog.objectstore.ObjectStore;
 import io.tierlog.objectstore.s3.S3ObjectStore;
 import io.tierlog.runtime.http.HttpServer;
@@ -19,8 +21,10 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.UUID;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -28,6 +32,7 @@ import org.slf4j.LoggerFactory;
 public final class ControllerProcess implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(ControllerProcess.class);
     private static final Duration LISTING_TIMEOUT = Duration.ofSeconds(10);
+    private static final Duration LISTING_RETRY_DELAY = Duration.ofSeconds(2);
 
     private final DirectoryLock directoryLock;
     private final SystemEnvironment system;
@@ -124,27 +129,39 @@ public final class ControllerProcess implements AutoCloseable {
         }
     }
 
-    /** Only the bucket tells a new restore from a copy of its directory. Without an answer, the controller starts and halts later. */
+    /** Only the bucket tells a new restore from a copy of its directory. */
     private boolean hasGenerationStarted(byte[] initialSnapshot) {
+        MetadataImage image;
         try {
-            MetadataImage image =
-                    ControllerState.decodeSnapshot(initialSnapshot).image();
-            boolean hasStarted = new MetadataBucket(store)
-                            .listCluster(image.clusterId())
-                            .orTimeout(LISTING_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
-                            .join()
-                            .snapshots()
-                            .stream()
-                            .anyMatch(snapshot -> snapshot.generation() == image.generation());
-            if (hasStarted) {
-                LOG.warn(
-                        "The restored generation={} has already run on another directory; discarding this copy of its first state",
-                        image.generation());
-            }
-            return hasStarted;
-        } catch (IOException | CompletionException e) {
-            LOG.warn("Cannot check whether the restored generation has already run: {}", e.toString());
+            image = ControllerState.decodeSnapshot(initialSnapshot).image();
+        } catch (IOException e) {
+            LOG.warn("Cannot decode the restored metadata: {}", e.toString());
             return false;
+        }
+        boolean hasStarted = awaitListing(image.clusterId()).snapshots().stream()
+                .anyMatch(snapshot -> snapshot.generation() == image.generation());
+        if (hasStarted) {
+            LOG.warn(
+                    "The restored generation={} has already run on another directory; discarding this copy of its first state",
+                    image.generation());
+        }
+        return hasStarted;
+    }
+
+    /** Blocks until the store answers, which every partition needs for its first election after a restore too. */
+    private MetadataListing awaitListing(UUID clusterId) {
+        while (true) {
+            try {
+                return new MetadataBucket(store)
+                        .listCluster(clusterId)
+                        .orTimeout(LISTING_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
+                        .join();
+            } catch (CompletionException e) {
+                LOG.warn(
+                        "Cannot check whether the restored generation has already run; the start waits for the store: {}",
+                        Futures.unwrapCause(e).toString());
+                LockSupport.parkNanos(LISTING_RETRY_DELAY.toNanos());
+            }
         }
     }
 

@@ -14,6 +14,8 @@ import java.util.regex.Pattern;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The controller on which {@code restore} has run. */
 class RestoredControllerTest {
@@ -63,8 +65,9 @@ class RestoredControllerTest {
         }
     }
 
-    @Test
-    void leadsNoQuorumWithACopyFromBeforeItsFirstStart() throws Exception {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void leadsNoQuorumWithACopyFromBeforeItsFirstStart(boolean startsInAStoreOutage) throws Exception {
         cluster.start().createTopic(new NewTopic("events", 1, (short) 1));
         cluster.flushAndStop();
         cluster.eraseNodes(cluster.listNodes(NodeName.Kind.CONTROLLER));
@@ -83,9 +86,19 @@ class RestoredControllerTest {
         Files.move(oldDisk, getDataDirectory(RESTORED));
         Path logFile = cluster.getDirectory().getNode(RESTORED).getLogFile();
         int logLength = Files.readString(logFile).length();
-        cluster.startNodes(NodeName.STORE);
 
-        cluster.launchNodes(RESTORED);
+        if (startsInAStoreOutage) {
+            cluster.launchNodes(RESTORED);
+            Pattern failedListing =
+                    Pattern.compile("(?s)Cannot check whether.*(Cannot check whether|generation=1 in term)");
+            Conditions.waitUntil(
+                    "the controller leads or lists the bucket again",
+                    () -> failedListing.matcher(Files.readString(logFile)).find(logLength));
+            cluster.startNodes(NodeName.STORE);
+        } else {
+            cluster.startNodes(NodeName.STORE);
+            cluster.launchNodes(RESTORED);
+        }
 
         Pattern outcome = Pattern.compile("generation=1 in term|waits for a leader to join");
         Conditions.waitUntil(
