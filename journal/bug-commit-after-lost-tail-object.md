@@ -14,3 +14,7 @@ its three acknowledged records.
 **Cost.** Until such a stream is removed, at least 6 hours later, every recovery aborts the open transactions of its partitions.
 
 **What remains.** An object that vanishes before the seal is written, and that its broker had no time to report, leaves no trace.
+The bucket then equals that of a history in which the last write was never sent, and no commit request says how many records its transaction has. So a recovery commits in both histories or in neither.
+
+**A failed attempt** counted every gap as having lost uploaded records. `TransactionIssuesTest.commitsNoTransactionWhoseLastTailObjectVanishesBeforeTheSeal` then passed, but both cases of `commitsAnOpenTransactionAfterTheLossOfEveryDisk` failed:
+a complete transaction that a Flink checkpoint relies on is aborted, which loses its records although the store has lost nothing. It was undone.

@@ -16,3 +16,5 @@ log start offset, so it also serves after uploads or skips below that offset; th
 **Cost.** A few kilobytes of metadata at most for each partition whose objects were all deleted within hours of a write, until its next segment.
 
 **What remains.** The state of older batches, and that of an object which the operator has given up, is lost. Such a retry is reported as a possible duplicate.
+No further attempt was made. Any bounded state forgets some batch, whose retry then equals, byte for byte, a batch that never arrived. Accepting both stores a duplicate, and refusing both has the effect that is described above.
+A higher bound only moves the limit.

@@ -8,3 +8,6 @@
 - **Test.** `LatePutScenariosTest` failed before the fix. `UploadTest.keepsTheBytesOfAnObjectWhenADuplicatePutArrivesLate` required the late PUT under the committed key, and now under an aborted one.
 - **Cost.** An aborted key in the deletion queue for 6 hours after each timeout. After an outage with timeouts, objects of up to 8 MiB that were in flight are sent twice.
 - **What remains.** The repair of an object has to keep its key. A PUT that the store applies late after an error response or a reset connection is not covered: abandoning a key for each such error would fill the deletion queue.
+- **A failed attempt** abandoned the key after those errors too. `LatePutScenariosTest.deletesAPurgedSegmentThatAFailedPutHasRestored` then passed, but `UploadTest.drainsALongBacklogWithoutRepeatingFinishedUploads` failed:
+  19 of 2,000 objects were written twice. From the code, each failed PUT would also keep a key in every broker's metadata for 6 hours, without a bound while a store fails a share of its calls. It was undone.
+  No number of repeated deletions covers a PUT that is delayed beyond the last of them.

@@ -15,3 +15,4 @@ Adopting a longer retention from the brokers' disks was built and undone: an ind
 **Tests.** `ProtectiveChangeTest.appliesButDoesNotAcknowledgeChangesDuringAStoreOutage` fails without the fix.
 
 **Cost.** These requests wait for two snapshots, and report an error during a store outage. A change with that answer is still lost in a restore.
+If the brokers' disks are lost too, nothing that survives differs from a history without the request, so no restore can have it. Adopting revocations from surviving disks was not attempted.

@@ -10,3 +10,6 @@
 - **Cost.** None.
 - **What remains.** If every replica of the deleted topic was stopped at the deletion, and all of them start before any broker that knows it, the topic is elected and may get writes. It then keeps the name,
   and its successor is readable as `restored-TOPIC_ID`. Hiding it at that point would remove acknowledged records.
+  When those replicas start, their disks and the bucket equal those of a cluster without the deletion, so only a wait for the other brokers can help.
+- **A failed attempt** delayed every first election until each broker of the snapshot had registered. `RestoreIssuesTest.givesARecreatedTopicItsNameIfNoReplicaKnowsOfTheDeletion` then passed, but three tests of `SurvivingCopiesTest` failed:
+  one broker that does not return keeps every partition of the cluster without a writable leader, also those whose replicas all run. It would also miss brokers that the snapshot lacks. It was undone.
