@@ -8,4 +8,4 @@
   In `TransactionalClientsTest`, librdkafka aborts every third transaction after it has sent offsets, and continues.
 - **Cost.** Without KIP-890, one retry of TxnOffsetCommit after each such abort.
 - **What remains.** If an application does not await each call, several can time out in one transaction, and only the first is refused. Counting the AddOffsetsToTxn requests would cover that,
-  but needs the count in the stored transaction and in its markers. That was not built.
+  but needs the count in the stored transaction and in its markers. That was not built. `ConnectionOrderTest.commitsNoneOfTwoDelayedOffsetsOfAnAbortedTransaction` is expected to fail.

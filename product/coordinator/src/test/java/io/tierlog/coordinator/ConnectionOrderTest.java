@@ -149,6 +149,28 @@ class ConnectionOrderTest {
     }
 
     @Test
+    @ExpectedFailure("An abort refuses only one of several delayed TxnOffsetCommit requests of its transaction")
+    void commitsNoneOfTwoDelayedOffsetsOfAnAbortedTransaction() {
+        broker.await(broker.commitOffset("billing", 10));
+        broker.fixedConnectionNanos = broker.openConnection();
+        FakeProducer producer = new FakeProducer(broker, "writer");
+        producer.usesKip890 = false;
+        producer.addOffsetsPartition().addOffsetsPartition().endTransaction(false);
+        broker.runFor(1000);
+        producer.addOffsetsPartition();
+
+        producer.sendOffset("billing", 0, 400);
+        producer.sendOffset("billing", 0, 500);
+        broker.runFor(1000);
+        broker.await(producer.sendOffset("billing", 1, 20));
+        producer.endTransaction(true);
+        broker.runFor(1000);
+
+        long offset = broker.await(broker.fetchOffset("billing"));
+        assertPromise(() -> assertThat(offset).isEqualTo(10));
+    }
+
+    @Test
     void refusesOnlyOneOffsetForEachAbort() {
         FakeProducer producer = new FakeProducer(broker, "writer");
         producer.usesKip890 = false;
