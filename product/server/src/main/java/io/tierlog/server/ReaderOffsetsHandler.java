@@ -6,7 +6,6 @@ import io.tierlog.common.RequestException;
 import io.tierlog.metadata.BrokerRegistration;
 import io.tierlog.metadata.MetadataImage;
 import io.tierlog.metadata.Partition;
-import io.tierlog.metadata.PartitionState;
 import io.tierlog.metadata.Topic;
 import io.tierlog.server.api.ApiHandler;
 import io.tierlog.server.api.ImageQueries;
@@ -76,7 +75,7 @@ final class ReaderOffsetsHandler implements ApiHandler<ListOffsetsRequest> {
         Map<BrokerRegistration, List<Query>> queriesByLeader = new LinkedHashMap<>();
         for (Query query : listQueries(image, request, response)) {
             Partition partition = image.getPartition(query.key().partitionId());
-            BrokerRegistration leader = partition == null || !canUpload(partition.state())
+            BrokerRegistration leader = partition == null || !partition.state().hasWritableLeader()
                     ? null
                     : image.getBroker(partition.state().leaderId());
             if (leader != null && ImageQueries.isListed(leader)) {
@@ -95,11 +94,6 @@ final class ReaderOffsetsHandler implements ApiHandler<ListOffsetsRequest> {
         return CompletableFuture.allOf(queriesByLeader.entrySet().stream()
                 .map(entry -> queryLeader(entry.getKey(), context, request, entry.getValue()))
                 .toArray(CompletableFuture<?>[]::new));
-    }
-
-    /** Below the minimum ISR size, a job could not read up to the leader's offset, and the leader may not know it. */
-    private static boolean canUpload(PartitionState state) {
-        return state.hasWritableLeader() && state.isr().size() >= state.minIsrSize();
     }
 
     /** Returns the entries whose answer a later record can change. {@code response} has the order of {@code request}. */

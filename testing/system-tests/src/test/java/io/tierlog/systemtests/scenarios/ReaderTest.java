@@ -146,26 +146,50 @@ class ReaderTest {
     }
 
     @Test
-    void servesUploadedRecordsToTheirEndBelowTheMinimumIsr() throws Exception {
+    void servesUploadedRecordsBelowTheMinimumIsr() throws Exception {
         TopicPartition partition = new TopicPartition("degraded", 0);
-        assertThat(runBelowTheMinimumIsr(partition, () -> readers.readValues(partition)))
-                .containsExactly("first");
+        try (var consumer = readers.createConsumer(Map.of("fetch.max.wait.ms", 100))) {
+            List<String> values = runBelowTheMinimumIsr(partition, () -> {
+                consumer.assign(List.of(partition));
+                consumer.seekToBeginning(List.of(partition));
+                return pollValues(consumer, 1);
+            });
+
+            assertThat(values).containsExactly("first");
+        }
     }
 
     @Test
-    @ExpectedFailure("Below the minimum ISR, a reader answers the uploaded end as the latest offset")
+    void servesEveryCommittedRecordBelowTheMinimumIsr() throws Exception {
+        TopicPartition partition = new TopicPartition("degraded-committed", 0);
+        clients.createTopic(
+                new NewTopic(partition.topic(), Map.of(0, List.of(1, 3))).configs(Map.of("min.insync.replicas", "2")));
+        clients.produceValues(partition, List.of("first"));
+        clients.flushTopic(partition.topic());
+        clients.produceValues(partition, List.of("second"));
+
+        CLUSTER.killNodes(NodeName.nameBroker(3));
+        try {
+            Conditions.waitUntil(
+                    "the follower has left the ISR",
+                    () -> clients.describePartition(partition).isr().size() == 1);
+
+            assertThat(readers.readValues(partition)).containsExactly("first", "second");
+        } finally {
+            CLUSTER.startNodes();
+        }
+    }
+
+    @Test
     void reportsNoLatestOffsetBelowTheAcknowledgedEndBelowTheMinimumIsr() throws Exception {
         TopicPartition partition = new TopicPartition("degraded-latest", 0);
 
         long offset = runBelowTheMinimumIsr(partition, () -> readers.getOffset(partition, OffsetSpec.latest()));
 
-        assertPromise(() -> assertThat(offset).isEqualTo(2));
+        assertThat(offset).isEqualTo(2);
     }
 
     @Test
-    @ExpectedFailure(
-            value = "Below the minimum ISR, a reader searches only the uploaded records by time",
-            timingDependent = true)
     void findsTheTimestampOfACommittedRecordBelowTheMinimumIsr() throws Exception {
         TopicPartition partition = new TopicPartition("degraded-search", 0);
         clients.createTopic(
@@ -185,7 +209,7 @@ class ReaderTest {
                     () -> clients.describePartition(partition).isr().size() == 1);
             long offset = readers.getOffset(partition, OffsetSpec.forTimestamp(timestamp));
 
-            assertPromise(() -> assertThat(offset).isEqualTo(1));
+            assertThat(offset).isEqualTo(1);
         } finally {
             CLUSTER.startNodes();
         }
