@@ -22,8 +22,19 @@ final class RemoteAcknowledgements {
     /** With faster uploads, the listener's memory limits a burst. A refusal would reorder the records of producers that are not idempotent. */
     private static final long SLOW_UPLOAD_NANOS = Duration.ofSeconds(2).toNanos();
 
-    private static final long MAX_SNAPSHOT_WAIT_TICK_COUNT =
+    /** After this wait for a snapshot that the controller has failed to store, the partition is stalled. */
+    private static final long FAILED_SNAPSHOT_WAIT_TICK_COUNT =
             Duration.ofSeconds(5).dividedBy(TickQueue.TICK_INTERVAL);
+
+    /**
+     * After this wait for a snapshot without a reported failure, only new batches are refused. A confirmation takes many
+     * sequential store calls, and the clients' default request timeout is 30 s.
+     */
+    private static final long SLOW_SNAPSHOT_WAIT_TICK_COUNT =
+            Duration.ofSeconds(20).dividedBy(TickQueue.TICK_INTERVAL);
+
+    private static final String SNAPSHOT_STALL_REASON =
+            "the controllers have not stored its metadata in the object store";
 
     /** While this much of a shard waits for a slow upload, the retries of expired writes could outpace the store. */
     private static final long MIN_BACKLOG_BYTES = 1 << 20;
@@ -63,6 +74,9 @@ final class RemoteAcknowledgements {
     /** Throws a retriable refusal if a new batch could not be acknowledged soon. */
     void requireCapacity() {
         String stallReason = findStallReason();
+        if (stallReason == null && snapshotWaitTickCount > SLOW_SNAPSHOT_WAIT_TICK_COUNT) {
+            stallReason = SNAPSHOT_STALL_REASON;
+        }
         if (backlogEndOffset > 0 && cursor.isInBucket(backlogEndOffset)) {
             backlogEndOffset = 0;
         }
@@ -132,8 +146,8 @@ final class RemoteAcknowledgements {
         if (snapshotWaitTickCount > 0 && !awaitsSnapshot()) {
             snapshotWaitTickCount = 0;
         }
-        return reason == null && snapshotWaitTickCount > MAX_SNAPSHOT_WAIT_TICK_COUNT
-                ? "the controllers have not stored its metadata in the object store"
+        return reason == null && snapshotWaitTickCount > FAILED_SNAPSHOT_WAIT_TICK_COUNT && cursor.hasSnapshotFailure()
+                ? SNAPSHOT_STALL_REASON
                 : reason;
     }
 

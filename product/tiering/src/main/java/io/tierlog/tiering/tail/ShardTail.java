@@ -146,6 +146,10 @@ public final class ShardTail {
         return confirmations.isConfirmed(round);
     }
 
+    boolean hasSnapshotFailure() {
+        return confirmations.hasStoreFailure();
+    }
+
     void removeCursor(TailCursor cursor) {
         cursors.remove(cursor);
         unpublishedCursors.remove(cursor);

@@ -132,6 +132,11 @@ public final class TailCursor {
         return shard.getUploader().isStalled() ? "its leader cannot write to the object store" : null;
     }
 
+    /** Returns whether the controller has failed to store the snapshot that this partition's uploads wait for. */
+    public boolean hasSnapshotFailure() {
+        return !isPublished() && shard.hasSnapshotFailure();
+    }
+
     /** Returns whether the broker's next tail object has not been stored within {@code durationNanos}. */
     public boolean isUploadBlockedFor(long durationNanos) {
         return shard.getUploader().isBlockedFor(durationNanos);

@@ -1,13 +1,11 @@
 package io.tierlog.simulation.knownissues;
 
-import static io.tierlog.simulatedio.ExpectedFailures.assertPromise;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.Unpooled;
 import io.tierlog.broker.write.AppendCallback;
 import io.tierlog.common.PartitionId;
 import io.tierlog.metadata.rpc.ControllerRequest;
-import io.tierlog.simulatedio.ExpectedFailure;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -68,7 +66,6 @@ class InterruptedWriteTest extends KnownIssueFixture {
     }
 
     @Test
-    @ExpectedFailure("A wait of 5 s for a new topic's snapshots fails appended batches, although the store works")
     void storesTheFirstRecordOfANewTopicOnceOnASlowStore() {
         produceValue(createTopic("earlier", FIRST_BROKERS, REMOTE_ACK), "first");
         runForSeconds(5);
@@ -83,7 +80,32 @@ class InterruptedWriteTest extends KnownIssueFixture {
 
         Map<Long, String> values = consumeValues(orders);
         assertThat(values).containsValue("first");
-        assertPromise(() -> assertThat(values).hasSize(1));
+        assertThat(values).hasSize(1);
+    }
+
+    @Test
+    void refusesOnlyNewBatchesWhileASnapshotTakesLongWithoutAnError() {
+        produceValue(createTopic("earlier", FIRST_BROKERS, REMOTE_ACK), "first");
+        runForSeconds(5);
+        store.setLatency(Duration.ofSeconds(6), Duration.ofSeconds(6));
+        cluster.sendToController(new ControllerRequest.CreateTopic(
+                "orders", -1, -1, List.of(FIRST_BROKERS), new TreeMap<>(REMOTE_ACK), false));
+        runForSeconds(1);
+        PartitionId orders =
+                new PartitionId(cluster.getImage().getTopic("orders").topicId(), 0);
+
+        CompletableFuture<Long> first = sendWithLongTimeout(orders, "first");
+        runForSeconds(10);
+        CompletableFuture<Long> second = sendWithLongTimeout(orders, "second");
+        runForSeconds(11);
+        CompletableFuture<Long> third = sendWithLongTimeout(orders, "third");
+        store.setLatency(Duration.ofMillis(30), Duration.ofMillis(30));
+        runForSeconds(8);
+
+        assertThat(first).isCompletedWithValue(0L);
+        assertThat(second).isCompletedWithValue(1L);
+        assertThat(third).isCompletedExceptionally();
+        assertThat(produceValue(orders, "fourth")).isEqualTo(2);
     }
 
     private CompletableFuture<Long> sendWithLongTimeout(PartitionId partitionId, String value) {
