@@ -12,4 +12,4 @@
 
 **Cost.** If the store hangs without an error, the writes in a large object fail later than after 5 s. The time on the write path was not measured; it gains one comparison.
 
-**What remains.** The tester's script still reports a bug. At 10 MB/s all 3,200 records were acknowledged after 90 s, but 3,569 were stored, because requests exceeded the producers' timeout. At 2.5 MB/s the stored count stayed at 1,350, but only 216 were acknowledged within 130 s; probably the hedges and timeouts of one large object keep it from finishing. One run each. `SlowStoreIssuesTest` still fails as expected. Sizing the objects by the measured rate is the next thing to try.
+That left duplicates at 10 MB/s and almost no progress at 2.5 MB/s, which have [their own fix](bug-burst-on-slow-store-makes-no-progress.md).

@@ -22,6 +22,9 @@ final class RemoteAcknowledgements {
     /** With faster uploads, the listener's memory limits a burst. A refusal would reorder the records of producers that are not idempotent. */
     private static final long SLOW_UPLOAD_NANOS = Duration.ofSeconds(2).toNanos();
 
+    /** A wait of this length shows a backlog also if its records are left to the segment uploads, or span many tail objects. */
+    private static final long BACKLOG_WAIT_TICK_COUNT = Duration.ofSeconds(8).dividedBy(TickQueue.TICK_INTERVAL);
+
     /** After this wait for a snapshot that the controller has failed to store, the partition is stalled. */
     private static final long FAILED_SNAPSHOT_WAIT_TICK_COUNT =
             Duration.ofSeconds(5).dividedBy(TickQueue.TICK_INTERVAL);
@@ -46,6 +49,7 @@ final class RemoteAcknowledgements {
             long endOffset,
             long arrivalIndex,
             int sizeBytes,
+            long arrivalTick,
             long deadlineTick,
             Runnable onStored,
             Consumer<RequestException> onFailure) {}
@@ -82,7 +86,7 @@ final class RemoteAcknowledgements {
         }
         if (stallReason != null
                 || backlogEndOffset > 0
-                || (cursor.changeWaitingBytes(0) >= MAX_SHARD_BYTES && cursor.isUploadBlockedFor(SLOW_UPLOAD_NANOS))) {
+                || (cursor.changeWaitingBytes(0) >= MAX_SHARD_BYTES && isUploadSlow())) {
             throw new RequestException(
                     Errors.KAFKA_STORAGE_ERROR,
                     "%s has remote.ack.enable=true and accepts no writes, because %s"
@@ -97,7 +101,13 @@ final class RemoteAcknowledgements {
             long endOffset, int batchBytes, int timeoutMs, Runnable onStored, Consumer<RequestException> onFailure) {
         long deadlineTick = tickCount + 1 + Math.ceilDiv(Math.max(timeoutMs, 1), TickQueue.TICK_INTERVAL.toMillis());
         Waiter waiter = new Waiter(
-                endOffset, arrivalCount++, batchBytes + REQUEST_OVERHEAD_BYTES, deadlineTick, onStored, onFailure);
+                endOffset,
+                arrivalCount++,
+                batchBytes + REQUEST_OVERHEAD_BYTES,
+                tickCount,
+                deadlineTick,
+                onStored,
+                onFailure);
         waiters.add(waiter);
         cursor.changeWaitingBytes(waiter.sizeBytes());
         evaluateWaiters();
@@ -129,7 +139,7 @@ final class RemoteAcknowledgements {
         boolean isStalled = hasWaiters() && findStallReason() != null;
         Predicate<Waiter> isExpired = waiter -> isStalled || waiter.deadlineTick() <= tickCount;
         if (hasWaiters() && waiters.stream().anyMatch(isExpired)) {
-            if (cursor.changeWaitingBytes(0) >= MIN_BACKLOG_BYTES && cursor.isUploadBlockedFor(SLOW_UPLOAD_NANOS)) {
+            if (cursor.changeWaitingBytes(0) >= MIN_BACKLOG_BYTES && isUploadSlow()) {
                 backlogEndOffset = log.getHighWatermark();
             }
             failWaiters(
@@ -139,6 +149,14 @@ final class RemoteAcknowledgements {
                             "The batch for %s is appended, but has not reached the object store in time"
                                     .formatted(partition)));
         }
+    }
+
+    private boolean isUploadSlow() {
+        Waiter first = waiters.peek();
+        return cursor.isUploadBlockedFor(SLOW_UPLOAD_NANOS)
+                || (first != null
+                        && first.endOffset() <= log.getHighWatermark()
+                        && tickCount - first.arrivalTick() > BACKLOG_WAIT_TICK_COUNT);
     }
 
     private @Nullable String findStallReason() {

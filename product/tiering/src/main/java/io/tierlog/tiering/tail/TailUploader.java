@@ -62,6 +62,7 @@ public final class TailUploader {
     private final StoreHealth health;
     private final ControllerClient controller;
     private final TailResources resources;
+    private final UploadRate rate;
     private final StreamSession session;
     private final ConditionalWriteCheck writeCheck;
     private final LongAdder objectCount;
@@ -114,6 +115,7 @@ public final class TailUploader {
                 threads.createWorker("tail-reader", 2, Threads.Priority.BACKGROUND),
                 blockBytes,
                 maxObjectBytes);
+        this.rate = new UploadRate(maxObjectBytes);
         this.session = new StreamSession(brokerId, clock, loop, controller, this::evaluateState);
         this.writeCheck = new ConditionalWriteCheck(
                 loop,
@@ -254,7 +256,7 @@ public final class TailUploader {
             writeRequested = true;
         }
         startCollection(
-                hasCapacity ? Math.ceilDiv(resources.objectBytes() - pendingBytes, shards.size()) : 0, urgentOnly);
+                hasCapacity ? Math.ceilDiv(rate.getObjectBytes() - pendingBytes, shards.size()) : 0, urgentOnly);
     }
 
     private void startCollection(long bytesPerShard, boolean urgentOnly) {
@@ -274,6 +276,8 @@ public final class TailUploader {
 
     private void addBlocks(ShardTail shard, TailCollection.Result result) {
         hasRemainder |= result.hasRemainder();
+        // An acknowledgement may wait for the batches that did not fit.
+        collectionRequested |= writeRequested && result.hasRemainder();
         for (CollectedBlock collected : result.blocks()) {
             pendingBlocks.computeIfAbsent(shard, _ -> new ArrayList<>()).add(collected);
             pendingBytes += collected.block().encoded().readableBytes();
@@ -281,7 +285,7 @@ public final class TailUploader {
     }
 
     private boolean isFull() {
-        return pendingBytes >= resources.objectBytes() * 3 / 4;
+        return pendingBytes >= rate.getObjectBytes() * 3 / 4;
     }
 
     /** The new stream gets only what is collected from now on, and so nothing of a leadership that ended before its registration. */
@@ -311,7 +315,16 @@ public final class TailUploader {
         lastWriteNanos = clock.getMonotonicNanos();
         Backoff backoff = new Backoff(Duration.ofMillis(20), Duration.ofSeconds(1), environment.random());
         loop.handleCompletion(
-                new TailWrite(loop, store, health, backoff, key.formatKey(), content, () -> transferNanos = 0)
+                new TailWrite(
+                                clock,
+                                loop,
+                                store,
+                                health,
+                                rate,
+                                backoff,
+                                key.formatKey(),
+                                content,
+                                () -> transferNanos = 0)
                         .writeObject(),
                 isStored -> {
                     writing = false;

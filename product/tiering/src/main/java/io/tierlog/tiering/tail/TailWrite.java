@@ -2,6 +2,7 @@ package io.tierlog.tiering.tail;
 
 import io.netty.buffer.ByteBuf;
 import io.tierlog.common.Backoff;
+import io.tierlog.common.io.Clock;
 import io.tierlog.common.io.EventLoop;
 import io.tierlog.common.io.Timer;
 import io.tierlog.objectstore.ObjectStore;
@@ -15,9 +16,11 @@ import org.jspecify.annotations.Nullable;
  * hedged, because the stream cannot go on without it. Owned by the uploader's event loop.
  */
 final class TailWrite {
+    private final Clock clock;
     private final EventLoop loop;
     private final ObjectStore store;
     private final StoreHealth health;
+    private final UploadRate rate;
     private final Backoff backoff;
     private final String key;
     private final ByteBuf content;
@@ -28,16 +31,20 @@ final class TailWrite {
 
     /** Takes ownership of {@code content}. */
     TailWrite(
+            Clock clock,
             EventLoop loop,
             ObjectStore store,
             StoreHealth health,
+            UploadRate rate,
             Backoff backoff,
             String key,
             ByteBuf content,
             Runnable onFailedAttempt) {
+        this.clock = clock;
         this.loop = loop;
         this.store = store;
         this.health = health;
+        this.rate = rate;
         this.backoff = backoff;
         this.key = key;
         this.content = content;
@@ -52,9 +59,14 @@ final class TailWrite {
 
     private void startAttempt() {
         runningAttemptCount++;
+        int sizeBytes = content.readableBytes();
+        long startNanos = clock.getMonotonicNanos();
         if (runningAttemptCount < HedgeSchedule.MAX_CONCURRENT_ATTEMPTS) {
             timer = loop.schedule(
-                    HedgeSchedule.computeDelayNanos(runningAttemptCount, content.readableBytes()), this::startAttempt);
+                    Math.max(
+                            HedgeSchedule.computeDelayNanos(runningAttemptCount, sizeBytes),
+                            rate.computeTransferNanos(sizeBytes)),
+                    this::startAttempt);
         }
         ByteBuffer bytes = content.retain().nioBuffer();
         loop.handleCompletion(
@@ -63,6 +75,9 @@ final class TailWrite {
                                 isWritten ? CompletableFuture.completedFuture(true) : checkEarlierAttempt()),
                 isStored -> {
                     finishAttempt();
+                    if (isStored && !result.isDone()) {
+                        rate.recordUpload(sizeBytes, clock.getMonotonicNanos() - startNanos);
+                    }
                     if (result.complete(isStored)) {
                         content.release();
                     }

@@ -13,11 +13,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Writes that are in progress at a graceful stop, or that wait for a snapshot. */
+/** Writes that are in progress at a graceful stop, or that wait for a snapshot or in a backlog. */
 class InterruptedWriteTest extends KnownIssueFixture {
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
@@ -106,6 +107,42 @@ class InterruptedWriteTest extends KnownIssueFixture {
         assertThat(second).isCompletedWithValue(1L);
         assertThat(third).isCompletedExceptionally();
         assertThat(produceValue(orders, "fourth")).isEqualTo(2);
+    }
+
+    @Test
+    void refusesRetriesUntilTheSegmentUploadsHaveStoredAnExpiredBacklog() {
+        PartitionId orders = createTopic("orders", FIRST_BROKERS, REMOTE_ACK);
+        store.setLatency(Duration.ofSeconds(1), Duration.ofSeconds(1));
+        store.setCallTimeout(Duration.ofMinutes(1));
+        store.holdCalls(call -> call.key().startsWith("data/"));
+        List<CompletableFuture<Long>> writes = IntStream.range(0, 2500)
+                .mapToObj(index -> sendWithLongTimeout(orders, "value-" + index))
+                .toList();
+        runForSeconds(35);
+        assertThat(writes.getLast()).isCompletedExceptionally();
+
+        CompletableFuture<Long> retry = sendWithLongTimeout(orders, "retry");
+        runForSeconds(1);
+
+        assertThat(retry).isCompletedExceptionally();
+        store.setLatency(Duration.ofMillis(1), Duration.ofMillis(1));
+        store.releaseCalls();
+        assertThat(produceValue(orders, "last")).isEqualTo(writes.size());
+    }
+
+    @Test
+    void acknowledgesWritesThatExceedOneTailObjectWithoutAPause() {
+        List<PartitionId> partitionIds = IntStream.range(0, 8)
+                .mapToObj(index -> createTopic("orders-" + index, FIRST_BROKERS, REMOTE_ACK))
+                .toList();
+        store.setLatency(Duration.ofMillis(30), Duration.ofMillis(30));
+
+        List<CompletableFuture<Long>> writes = partitionIds.stream()
+                .map(partitionId -> sendWithLongTimeout(partitionId, "x".repeat(1500)))
+                .toList();
+        simulation.runFor(Duration.ofMillis(400));
+
+        assertThat(writes).allSatisfy(write -> assertThat(write).isCompletedWithValue(0L));
     }
 
     private CompletableFuture<Long> sendWithLongTimeout(PartitionId partitionId, String value) {

@@ -1,0 +1,45 @@
+package io.tierlog.tiering.tail;
+
+import java.time.Duration;
+
+/**
+ * What the latest tail objects have shown about the store's rate. An attempt cannot be cancelled or shortened, so an object that
+ * is too large for the rate is hedged, and shares that rate with its own copies. Owned by the uploader's event loop.
+ */
+final class UploadRate {
+    /** The size limit after an idle period, when the rate is unknown. */
+    private static final long MIN_OBJECT_BYTES = 512 << 10;
+
+    /** The duration of a smaller object is mostly latency, and so proves no low rate. */
+    private static final long MIN_SAMPLE_BYTES = MIN_OBJECT_BYTES / 2;
+
+    /** Well below the clients' request timeouts, and so far above a store's latency that the limit grows quickly. */
+    private static final long TARGET_DURATION_NANOS = Duration.ofSeconds(8).toNanos();
+
+    private final long maxObjectBytes;
+    private long objectBytes;
+    private double nanosPerByte;
+
+    UploadRate(long maxObjectBytes) {
+        this.maxObjectBytes = maxObjectBytes;
+        this.objectBytes = Math.min(MIN_OBJECT_BYTES, maxObjectBytes);
+    }
+
+    /** Records the attempt that has stored an object. */
+    void recordUpload(int sizeBytes, long durationNanos) {
+        double sampleNanosPerByte = (double) Math.max(1, durationNanos) / sizeBytes;
+        nanosPerByte = sizeBytes >= MIN_SAMPLE_BYTES ? sampleNanosPerByte : Math.min(nanosPerByte, sampleNanosPerByte);
+        objectBytes = Math.min(
+                Math.max(MIN_OBJECT_BYTES, (long) (TARGET_DURATION_NANOS / sampleNanosPerByte)), maxObjectBytes);
+    }
+
+    /** Returns the size from which the next object takes no further block. */
+    long getObjectBytes() {
+        return objectBytes;
+    }
+
+    /** Returns twice the expected duration of an attempt with {@code sizeBytes}, or 0 before the first large object. */
+    long computeTransferNanos(int sizeBytes) {
+        return (long) (2 * nanosPerByte * sizeBytes);
+    }
+}
