@@ -24,7 +24,7 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 /** The commands that connect to a running cluster. */
 class ClientCommandsTest {
     @RegisterExtension
-    static final TestCluster CLUSTER = new TestCluster().useLocalAcknowledgements();
+    static final TestCluster CLUSTER = new TestCluster();
 
     private static TestClients clients;
 
@@ -166,6 +166,9 @@ class ClientCommandsTest {
     @Test
     void reportsStoppedBrokerAndFailingStoreUntilTheyRecover() throws Exception {
         clients.createTieredTopic("health", 1);
+        // The record must be acknowledged while the store fails.
+        runCommand("topic alter --topic health --config remote.ack.enable=false")
+                .requireSuccess();
         TopicPartition partition = new TopicPartition("health", 0);
         Conditions.waitUntil(
                 "status is healthy", () -> runForJson("status").get("healthy").asBoolean());

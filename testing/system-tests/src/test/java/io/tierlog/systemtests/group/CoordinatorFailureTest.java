@@ -26,7 +26,6 @@ import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
@@ -37,7 +36,7 @@ class CoordinatorFailureTest {
     private static final List<Protocol> PROTOCOLS = List.of(Protocol.EAGER, Protocol.COOPERATIVE, Protocol.UNIFORM);
 
     @RegisterExtension
-    final TestCluster cluster = new TestCluster().useLocalAcknowledgements().setControllerCount(1);
+    final TestCluster cluster = new TestCluster().setControllerCount(1);
 
     private final Map<String, History> histories = new TreeMap<>();
     private final AtomicBoolean producing = new AtomicBoolean(true);
@@ -45,8 +44,7 @@ class CoordinatorFailureTest {
     private TestClients clients;
     private CompletableFuture<Set<String>> producedValues;
 
-    @BeforeEach
-    void startLoad() throws Exception {
+    private void startLoad() throws Exception {
         clients = cluster.start();
         clients.createTopic(new NewTopic(TOPIC, PARTITION_COUNT, (short) 3));
         producedValues = CompletableFuture.supplyAsync(
@@ -65,6 +63,7 @@ class CoordinatorFailureTest {
 
     @Test
     void losesNoCommitWhenCoordinatorIsKilledDuringRebalance() throws Exception {
+        startLoad();
         for (Protocol protocol : PROTOCOLS) {
             String groupId = protocol.name();
             NodeName coordinator = findCoordinator(groupId);
@@ -87,6 +86,8 @@ class CoordinatorFailureTest {
 
     @Test
     void keepsMembershipThroughFailoverDuringStoreOutage() throws Exception {
+        cluster.useLocalAcknowledgements();
+        startLoad();
         cluster.getStoreFaults().setRules(FaultRule.injectFault(Fault.RESET));
         List<Integer> revocationCounts =
                 members.stream().map(PollingMember::getRevocationCount).toList();

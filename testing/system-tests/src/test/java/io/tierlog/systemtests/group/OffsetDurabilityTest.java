@@ -23,7 +23,6 @@ import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.RetriableException;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
@@ -35,13 +34,12 @@ class OffsetDurabilityTest {
     private static final OffsetAndMetadata SECOND_OFFSET = new OffsetAndMetadata(42, Optional.of(3), "February");
 
     @RegisterExtension
-    final TestCluster cluster = new TestCluster().useLocalAcknowledgements().setControllerCount(1);
+    final TestCluster cluster = new TestCluster().setControllerCount(1);
 
     private TestClients clients;
     private NodeName[] brokers;
 
-    @BeforeEach
-    void commitFirstOffset() throws Exception {
+    private void commitFirstOffset() throws Exception {
         clients = cluster.start();
         brokers = cluster.listNodes(NodeName.Kind.BROKER);
         clients.createTopic(new NewTopic(PARTITION.topic(), 1, (short) 3));
@@ -50,6 +48,7 @@ class OffsetDurabilityTest {
 
     @Test
     void keepsOffsetsWhenDisksAreErasedAfterFullStop() throws Exception {
+        commitFirstOffset();
         cluster.flushAndStop();
         cluster.eraseNodes(brokers);
         cluster.startNodes();
@@ -60,6 +59,8 @@ class OffsetDurabilityTest {
 
     @Test
     void keepsOffsetsWhenClusterIsRestoredFromBucket() throws Exception {
+        cluster.useLocalAcknowledgements();
+        commitFirstOffset();
         BucketSnapshots.waitForTopic(cluster, Topic.OFFSETS_TOPIC_NAME);
         clients.flushTopic(Topic.OFFSETS_TOPIC_NAME);
         cluster.eraseNodes();
@@ -76,6 +77,8 @@ class OffsetDurabilityTest {
 
     @Test
     void refusesToAnswerUntilLostTailIsAccepted() throws Exception {
+        cluster.useLocalAcknowledgements();
+        commitFirstOffset();
         clients.flushTopic(Topic.OFFSETS_TOPIC_NAME);
         commitOffset(SECOND_OFFSET);
         cluster.eraseNodes(brokers);
@@ -97,6 +100,8 @@ class OffsetDurabilityTest {
 
     @Test
     void answersCorrectlyOrRetriablyWithoutControllerAndStore() throws Exception {
+        cluster.useLocalAcknowledgements();
+        commitFirstOffset();
         clients.waitForFullIsr(Topic.OFFSETS_TOPIC_NAME);
         NodeName coordinator = NodeName.nameBroker(clients.getAdmin()
                 .describeConsumerGroups(List.of(GROUP_ID))

@@ -50,7 +50,7 @@ class ReplicaOperationsTest {
             IntStream.range(0, 100).mapToObj(index -> "event-" + index).toList();
 
     @RegisterExtension
-    final TestCluster cluster = new TestCluster().useLocalAcknowledgements().setControllerCount(1);
+    final TestCluster cluster = new TestCluster().setControllerCount(1);
 
     @Test
     void movesReplicasAndCancelsAMove() throws Exception {
@@ -185,7 +185,7 @@ class ReplicaOperationsTest {
 
     @Test
     void recoversAPartitionThatLostEveryCopyOfItsTail() throws Exception {
-        TestClients clients = cluster.start();
+        TestClients clients = cluster.useLocalAcknowledgements().start();
         clients.createTopic(new NewTopic(PARTITION.topic(), 1, (short) 3));
         clients.produceValues(PARTITION, VALUES);
         clients.flushTopic(PARTITION.topic());
@@ -217,7 +217,7 @@ class ReplicaOperationsTest {
 
     @Test
     void recoversAllReadOnlyPartitionsOfATopicOrTheCluster() throws Exception {
-        TestClients clients = cluster.start();
+        TestClients clients = cluster.useLocalAcknowledgements().start();
         List<TopicPartition> partitions =
                 List.of(PARTITION, new TopicPartition(PARTITION.topic(), 1), new TopicPartition("other", 0));
         clients.createTopic(new NewTopic(PARTITION.topic(), 2, (short) 3));

@@ -49,7 +49,7 @@ class UndeleteTest {
     private static final List<String> VALUES = RecoveryData.createValues(0, 1000);
 
     @RegisterExtension
-    final TestCluster cluster = new TestCluster().useLocalAcknowledgements().setControllerCount(1);
+    final TestCluster cluster = new TestCluster().setControllerCount(1);
 
     private TestClients clients;
     private Admin admin;
