@@ -8,6 +8,7 @@ import java.time.Duration;
 /**
  * Closes a librdkafka producer's connection to its transaction coordinator if no request follows AddOffsetsToTxn. When its cached
  * group coordinator has left the metadata, librdkafka looks for another only when one of its connections changes its state.
+ * AddPartitionsToTxn does not count: librdkafka sends it in the background, also while it waits.
  */
 record OffsetsWatchdog(Timer timer) implements ClientConnection.ShardState {
     private static final Duration TIMEOUT = Duration.ofSeconds(5);

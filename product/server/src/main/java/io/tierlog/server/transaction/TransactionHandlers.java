@@ -72,7 +72,6 @@ public final class TransactionHandlers {
 
     public CompletableFuture<AddPartitionsToTxnResponseData> addPartitions(
             RequestContext context, AddPartitionsToTxnRequest request) {
-        OffsetsWatchdog.cancelTimer(context);
         AddPartitionsToTxnRequestData data = request.data();
         context.getPermissions().requireTransactionalId(data.v3AndBelowTransactionalId(), AclOperation.WRITE);
         return metadata.refreshImageUnless(image -> data.v3AndBelowTopics().stream()

@@ -22,6 +22,7 @@ import org.apache.kafka.common.message.AddOffsetsToTxnRequestData;
 import org.apache.kafka.common.message.AddOffsetsToTxnResponseData;
 import org.apache.kafka.common.message.AddPartitionsToTxnRequestData;
 import org.apache.kafka.common.message.AddPartitionsToTxnResponseData;
+import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatResponseData;
 import org.apache.kafka.common.message.DeleteGroupsRequestData;
@@ -211,6 +212,34 @@ class DelayedRequestTest {
                 }
                 fencing.get();
             }
+        }
+    }
+
+    /** librdkafka registers the partitions of earlier {@code produce} calls with a delay, so that request proves no progress. */
+    @Test
+    void closesConnectionOfLibrdkafkaIfOnlyPartitionsFollowItsOffsets() throws Exception {
+        try (RawConnection connection = openConnection(NodeName.Kind.BROKER)) {
+            connection.call(
+                    new ApiVersionsRequestData()
+                            .setClientSoftwareName("librdkafka")
+                            .setClientSoftwareVersion("2.14"),
+                    3);
+            InitProducerIdResponseData producer = initProducer(connection, "stuck");
+            assertThat(producer.errorCode()).isZero();
+            AddOffsetsToTxnResponseData offsetsResponse = connection.call(
+                    new AddOffsetsToTxnRequestData()
+                            .setTransactionalId("stuck")
+                            .setProducerId(producer.producerId())
+                            .setProducerEpoch(producer.producerEpoch())
+                            .setGroupId("stuck"),
+                    3);
+            assertThat(offsetsResponse.errorCode()).isZero();
+
+            assertThatThrownBy(() -> {
+                        addPartition(connection, "stuck", producer);
+                        connection.receiveResponse();
+                    })
+                    .isInstanceOf(EOFException.class);
         }
     }
 
