@@ -1,13 +1,18 @@
 package io.tierlog.cli.placement;
 
+import static io.tierlog.simulatedio.ExpectedFailures.assertPromise;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
 import io.tierlog.cli.support.CommandException;
+import io.tierlog.common.Endpoint;
 import io.tierlog.common.PartitionId;
+import io.tierlog.metadata.BrokerRegistration;
 import io.tierlog.metadata.PartitionState;
 import io.tierlog.server.operator.PlacementDescription;
+import io.tierlog.server.operator.PlacementDescription.BrokerPlacement;
 import io.tierlog.server.operator.PlacementDescription.PartitionPlacement;
+import io.tierlog.simulatedio.ExpectedFailure;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
@@ -45,6 +50,28 @@ class MoveScheduleTest {
 
         assertThat(advanceSchedule().startingMoves()).isEqualTo(moves.subList(2, 4));
         assertThat(schedule.getRemainingMoves()).hasSize(4).contains(moves.getFirst());
+    }
+
+    /** {@code partition recover} needs a running replica, which only this move would add. */
+    @Test
+    @ExpectedFailure("No move starts without a writable leader, so a lost group of brokers cannot be replaced")
+    void startsAMoveOfAPartitionWhoseReplicasAreAllLost() {
+        PartitionPlacement partition = createPartition(0, SOURCE, SOURCE, PartitionState.NO_LEADER);
+        Move move = new Move(partition, List.of(4, 2, 3), 100);
+        List<BrokerPlacement> brokers = IntStream.rangeClosed(1, 4)
+                .mapToObj(brokerId -> new BrokerPlacement(
+                        brokerId,
+                        new Endpoint("127.0.0.1", 9091 + brokerId),
+                        null,
+                        1,
+                        SOURCE.contains(brokerId) ? BrokerRegistration.Status.FENCED : BrokerRegistration.Status.ACTIVE,
+                        false))
+                .toList();
+
+        MoveSchedule.Step step = new MoveSchedule(List.of(move), 2)
+                .advanceSchedule(new PlacementDescription(brokers, List.of(partition)));
+
+        assertPromise(() -> assertThat(step.startingMoves()).containsExactly(move));
     }
 
     @Test
