@@ -16,6 +16,7 @@
 
 **Fix.** `UploadRate` limits an object to 8 s at the previous one's rate, but not below 512 KiB, and delays a hedge to twice the expected duration. Both refusals also apply once a partition's oldest committed write has waited for 8 s.
 Waiting writes that do not fit into one object now follow at once, instead of with the next periodic write.
+The first version raised the limit after an object that was too small to delay the hedges, and its system test failed in one of three runs. Now the same objects decide both, and the expected duration also delays a stall.
 
 **Rejected, not built.** Refusing by the rate of the first object: its duration may be latency, so a healthy store would get refusals, which reorder records. Answering after the request's timeout: most clients have given up by then.
 

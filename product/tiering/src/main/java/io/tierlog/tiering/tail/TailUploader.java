@@ -52,7 +52,7 @@ public final class TailUploader {
 
     private static final long STALL_NANOS = Duration.ofSeconds(5).toNanos();
 
-    /** A write without a failed attempt is stalled only below 125 kB/s. Failing its writers would make them send it all again. */
+    /** A write without a failed attempt is stalled only below 125 kB/s and half the measured rate. Failing its writers would make them send it all again. */
     private static final long STALL_NANOS_PER_BYTE = 8_000;
 
     private final NodeEnvironment environment;
@@ -311,7 +311,7 @@ public final class TailUploader {
         blocks.forEach(block -> block.encoded().release());
         int sizeBytes = content.readableBytes();
         writing = true;
-        transferNanos = STALL_NANOS_PER_BYTE * sizeBytes;
+        transferNanos = Math.max(STALL_NANOS_PER_BYTE * sizeBytes, rate.computeTransferNanos(sizeBytes));
         lastWriteNanos = clock.getMonotonicNanos();
         Backoff backoff = new Backoff(Duration.ofMillis(20), Duration.ofSeconds(1), environment.random());
         loop.handleCompletion(

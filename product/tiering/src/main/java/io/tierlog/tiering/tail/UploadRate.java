@@ -10,8 +10,8 @@ final class UploadRate {
     /** The size limit after an idle period, when the rate is unknown. */
     private static final long MIN_OBJECT_BYTES = 512 << 10;
 
-    /** The duration of a smaller object is mostly latency, and so proves no low rate. */
-    private static final long MIN_SAMPLE_BYTES = MIN_OBJECT_BYTES / 2;
+    /** The duration of a smaller object is mostly latency, and so proves no low rate and raises no limit. */
+    private static final long MIN_SAMPLE_BYTES = 64 << 10;
 
     /** Well below the clients' request timeouts, and so far above a store's latency that the limit grows quickly. */
     private static final long TARGET_DURATION_NANOS = Duration.ofSeconds(8).toNanos();
@@ -28,9 +28,10 @@ final class UploadRate {
     /** Records the attempt that has stored an object. */
     void recordUpload(int sizeBytes, long durationNanos) {
         double sampleNanosPerByte = (double) Math.max(1, durationNanos) / sizeBytes;
-        nanosPerByte = sizeBytes >= MIN_SAMPLE_BYTES ? sampleNanosPerByte : Math.min(nanosPerByte, sampleNanosPerByte);
-        objectBytes = Math.min(
-                Math.max(MIN_OBJECT_BYTES, (long) (TARGET_DURATION_NANOS / sampleNanosPerByte)), maxObjectBytes);
+        boolean isSample = sizeBytes >= MIN_SAMPLE_BYTES;
+        nanosPerByte = isSample ? sampleNanosPerByte : Math.min(nanosPerByte, sampleNanosPerByte);
+        long targetBytes = isSample ? (long) (TARGET_DURATION_NANOS / sampleNanosPerByte) : 0;
+        objectBytes = Math.min(Math.max(MIN_OBJECT_BYTES, targetBytes), maxObjectBytes);
     }
 
     /** Returns the size from which the next object takes no further block. */

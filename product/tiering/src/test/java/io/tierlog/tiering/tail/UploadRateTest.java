@@ -1,0 +1,24 @@
+package io.tierlog.tiering.tail;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class UploadRateTest {
+    private static final long NANOS_PER_BYTE = 2_000;
+
+    @ParameterizedTest
+    @ValueSource(ints = {1_000, 60_000, 70_000, 200_000, 4_000_000})
+    void raisesTheSizeLimitOnlyTogetherWithTheHedgeDelay(int sizeBytes) {
+        UploadRate rate = new UploadRate(64 << 20);
+        long initialBytes = rate.getObjectBytes();
+
+        rate.recordUpload(sizeBytes, NANOS_PER_BYTE * sizeBytes);
+
+        boolean isSample = sizeBytes > 64 << 10;
+        assertThat(rate.getObjectBytes()).isEqualTo(isSample ? 4_000_000 : initialBytes);
+        assertThat(Duration.ofNanos(rate.computeTransferNanos(4_000_000))).hasSeconds(isSample ? 16 : 0);
+    }
+}
