@@ -1,18 +1,21 @@
-# kcat and KafkaJS kept a follower that no longer had the partition
+# kcat and KafkaJS kept a follower that no longer served them
 
-- **Found by** an independent tester (a model) of clients and connectors.
-- **How it showed.** After `broker drain` had moved the follower of a consumer with `client.rack`, its next record took almost 5 minutes.
-- **Cause.** These clients keep a preferred replica for 5 minutes, also after `NOT_LEADER_OR_FOLLOWER`.
-- **Fix.** A broker that is no longer a replica answers a fetch that has its rack and no leader epoch without an error, and names the leader as the preferred replica. Clients that send an epoch still get the error, on which they refresh their metadata.
-- **Regression.** At first every broker outside the ISR did so. An independent tester (a model) showed that a paused leader then bound kcat to its temporary successor, whose later failure stalled it.
-- **Tests.** `RackRedirectTest` covers which brokers redirect. `RackConsumerIssuesTest.deliversARecordAfterTheFollowerInTheRackIsRemoved` was an expected failure.
-- **Cost.** One more round trip for those clients.
-- **What remains.** A follower that is down cannot answer, so they wait until it runs again, or for the 5 minutes; `deliversARecordAfterTheFollowerInTheRackIsKilled` is expected to fail.
-  The only remedy in the broker would be never to send them to a follower, which is what their setting asks for.
-- **What remains of the redirect.** Both bugs were found by an independent tester (a model) of the latest fixes.
-  - A regression of limiting the redirect to removed replicas: kcat and KafkaJS stall again when their running follower leaves the ISR (32 s observed).
-    `Shard.findRedirectTarget` returns -1 for every replica, while a replica outside the ISR refuses reads. Suggested fix, not built: test the ISR again and keep the comparison of racks; a paused leader in the client's rack then needs its own check.
-  - A remainder, not run on an earlier commit: after its follower was reassigned, KafkaJS stalls when the leader stops gracefully (36 s observed); kcat continues.
-    The probable cause is that the redirect makes the leader its preferred replica for 5 minutes. No fix in the broker is known, except never to send KafkaJS to a follower.
-  - `RackRedirectTest.answersAConsumerInItsRackWithoutAnErrorAfterLeavingTheIsr` and `RackConsumerIssuesTest.deliversARecordAfterTheFollowerIsRemovedAndTheLeaderStops` are expected to fail.
-    The last assertion of `redirectsOnlyFromABrokerInTheClientsRackThatIsNoReplica` requires the regression's error, so a fix must change it.
+- **Found by** an independent tester (a model) of clients and connectors. Two more such testers found the faults of the first two attempts.
+- **How it showed.** After `broker drain` had moved the follower of a consumer with `client.rack`, its next record took almost 5 minutes. The same happened when that follower was killed.
+- **Cause.** These clients keep a preferred replica for 5 minutes, also after `NOT_LEADER_OR_FOLLOWER` or a lost connection.
+
+| Attempt | Result |
+|---|---|
+| A broker outside the ISR names the leader as the preferred replica | A paused leader bound kcat to its temporary successor, whose later failure stalled it |
+| Only a broker in the client's rack that is no replica does so | Both stalled again when their running follower left the ISR (32 s observed). KafkaJS kept the leader as its preferred replica, and stalled when that one stopped (36 s observed) |
+| The same for every broker in that rack outside the ISR | Not built. It keeps the first fault for a paused leader in the rack, and exposes KafkaJS to the last one more often |
+| **The leader names a follower only to a client that sends leader epochs** | No stall in the tests below |
+
+No redirect back can work. A follower that is down cannot answer, and no response clears the preference of KafkaJS: `consumerGroup.js` only replaces it by another broker, and its check of the offline replicas looks up the leader's id.
+
+- **Fix.** `FetchHandler` allows a redirect only if every partition of the request has a leader epoch, and the redirect back to the leader is removed. The epoch separates the clients well:
+  librdkafka 2.1.0 began both to send it and to leave a follower after an error or a disconnection. A follower still serves a fetch without an epoch, since a leader of an earlier build can redirect to it during an upgrade.
+- **Tests.** In `RackConsumerIssuesTest`, a killed follower stalled kcat and KafkaJS before the fix, and so did the stop of the leader after a reassignment; confluent-kafka passed before too.
+  `ReplicaOperationsTest.servesAConsumerFromTheFollowerInItsRack` checks which fetches are redirected. `RackRedirectTest` was removed with the code that it tested.
+  A running follower outside the ISR has no test of its own, because these clients no longer reach any follower.
+- **Cost.** kcat with librdkafka before 2.1 and KafkaJS read from the leader despite their rack, as with Kafka's default replica selector. That is traffic between racks.

@@ -13,7 +13,6 @@ import io.tierlog.common.io.EventLoop;
 import io.tierlog.common.io.NodeEnvironment;
 import io.tierlog.common.io.Slices;
 import io.tierlog.common.io.Worker;
-import io.tierlog.metadata.BrokerRegistration;
 import io.tierlog.metadata.MetadataImage;
 import io.tierlog.metadata.Partition;
 import io.tierlog.metadata.Topic;
@@ -147,22 +146,6 @@ final class Shard implements PartitionLookup {
     @Override
     public ServedPartition getPartition(PartitionId partitionId) {
         return getReplica(partitionId).getServedPartition();
-    }
-
-    @Override
-    public int findRedirectTarget(PartitionId partitionId, String clientRack) {
-        Partition partition = getImage().getPartition(partitionId);
-        BrokerRegistration self = getImage().getBroker(brokerId);
-        if (partition == null
-                || partition.state().replicas().contains(brokerId)
-                || self == null
-                || !clientRack.equals(self.rack())) {
-            return -1;
-        }
-        BrokerRegistration leader = getImage().getBroker(partition.state().leaderId());
-        return leader != null && leader.brokerId() != brokerId && leader.status() == BrokerRegistration.Status.ACTIVE
-                ? leader.brokerId()
-                : -1;
     }
 
     @Override

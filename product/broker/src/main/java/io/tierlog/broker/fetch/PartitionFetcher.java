@@ -124,21 +124,10 @@ final class PartitionFetcher implements ServedPartition.Watcher, OffsetReader {
             queued = !closed && evaluatePosition(resolvePartition(), result);
         } catch (RequestException e) {
             result.requireImmediateResponse();
-            // kcat and KafkaJS, which send no leader epoch, leave a preferred replica only if it names another one.
-            int leaderId = e.getError() == Errors.NOT_LEADER_OR_FOLLOWER
-                            && position.leaderEpoch() < 0
-                            && hasRack(result.getOptions())
-                    ? partitions.findRedirectTarget(
-                            partitionId, result.getOptions().clientRack())
-                    : -1;
-            addEmptyEntry(result, leaderId < 0 ? e.getError() : Errors.NONE, leaderId);
+            addError(result, e.getError());
             queued = true;
         }
         return queued;
-    }
-
-    private static boolean hasRack(ReadSession.FetchOptions options) {
-        return options.allowFollower() && !options.clientRack().isEmpty();
     }
 
     private ServedPartition resolvePartition() {
@@ -156,7 +145,7 @@ final class PartitionFetcher implements ServedPartition.Watcher, OffsetReader {
 
     private boolean evaluatePosition(ServedPartition current, ShardFetchResult result) {
         ReadSession.FetchOptions options = result.getOptions();
-        boolean hasRack = hasRack(options);
+        boolean hasRack = options.allowFollower() && !options.clientRack().isEmpty();
         if (hasRack && current.isReadableFollower()) {
             current.checkLeaderEpoch(position.leaderEpoch());
         } else {
@@ -195,7 +184,7 @@ final class PartitionFetcher implements ServedPartition.Watcher, OffsetReader {
             return proveOutOfRange(current, result, false);
         }
         int preferredReplicaId =
-                leadership != null && hasRack ? findPreferredReplica(current, options.clientRack()) : -1;
+                leadership != null && hasRack && options.allowRedirect() ? findPreferredReplica(current, options.clientRack()) : -1;
         if (preferredReplicaId >= 0) {
             return addImmediateResult(result, current, Errors.NONE, null, preferredReplicaId);
         }
@@ -442,14 +431,10 @@ final class PartitionFetcher implements ServedPartition.Watcher, OffsetReader {
 
     /** Adds an error. The fetch keeps waiting unless the result requires an immediate response. */
     private void addError(ShardFetchResult result, Errors error) {
-        addEmptyEntry(result, error, -1);
-    }
-
-    private void addEmptyEntry(ShardFetchResult result, Errors error, int preferredReplicaId) {
         reportedHighWatermark = Long.MIN_VALUE;
         result.addEntry(
                 new ReadSession.PartitionRead(
-                        partitionId, error, -1, -1, Unpooled.EMPTY_BUFFER, null, preferredReplicaId, -1, List.of()),
+                        partitionId, error, -1, -1, Unpooled.EMPTY_BUFFER, null, -1, -1, List.of()),
                 0);
     }
 

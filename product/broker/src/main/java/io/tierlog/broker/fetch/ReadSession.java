@@ -54,6 +54,7 @@ public interface ReadSession {
      * @param allowFollower whether the client understands reads from a follower
      * @param clientRack empty if the client has none
      * @param allowEmptyBatches whether the client understands a partition whose batches have no records
+     * @param allowRedirect whether the leader may name a follower in {@code clientRack} as the preferred replica
      */
     record FetchOptions(
             int minBytes,
@@ -62,10 +63,11 @@ public interface ReadSession {
             boolean allowFollower,
             String clientRack,
             boolean readCommitted,
-            boolean allowEmptyBatches) {
+            boolean allowEmptyBatches,
+            boolean allowRedirect) {
         /** Creates the options of a {@code read_uncommitted} fetch. */
         public FetchOptions(int minBytes, int maxBytes, int maxWaitMs, boolean allowFollower, String clientRack) {
-            this(minBytes, maxBytes, maxWaitMs, allowFollower, clientRack, false, true);
+            this(minBytes, maxBytes, maxWaitMs, allowFollower, clientRack, false, true, allowFollower);
         }
     }
 

@@ -12,11 +12,6 @@ public interface PartitionLookup {
     /** Completes on any thread, once an image with everything that was committed before the call is queued on the shard. */
     CompletableFuture<?> confirmImage();
 
-    /** Returns the active leader of a partition if this broker is in {@code clientRack} and is not a replica, and otherwise -1. */
-    default int findRedirectTarget(PartitionId partitionId, String clientRack) {
-        return -1;
-    }
-
     /** Returns the local replica of a partition, and otherwise throws the error that a client should get. */
     ServedPartition getPartition(PartitionId partitionId);
 }

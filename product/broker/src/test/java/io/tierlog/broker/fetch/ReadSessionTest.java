@@ -73,7 +73,7 @@ class ReadSessionTest extends FetchFixture {
     @Test
     void withholdsAnEmptyLastBatchFromAClientThatCannotDecodeIt() {
         var response = startFetchOfEmptyLastBatch(
-                new ReadSession.FetchOptions(1, 1 << 20, MAX_WAIT_MS, false, "", false, false));
+                new ReadSession.FetchOptions(1, 1 << 20, MAX_WAIT_MS, false, "", false, false, false));
         assertThat(response).isNotDone();
         assertThat(listRecords(simulation.await(response))).isEmpty();
     }

@@ -266,7 +266,18 @@ public final class FetchHandler implements ApiHandler<FetchRequest> {
                 context.getVersion() >= FIRST_FOLLOWER_READ_VERSION,
                 request.rackId(),
                 request.isolationLevel() == IsolationLevel.READ_COMMITTED.id(),
-                context.getVersion() >= FIRST_EMPTY_BATCH_VERSION);
+                context.getVersion() >= FIRST_EMPTY_BATCH_VERSION,
+                !request.rackId().isEmpty() && hasLeaderEpochs(request));
+    }
+
+    /**
+     * Only a client that tracks leader epochs is redirected to a follower. KafkaJS and librdkafka before 2.1 do not, and keep a
+     * preferred replica for 5 minutes, also if it is down or refuses their fetches.
+     */
+    private static boolean hasLeaderEpochs(FetchRequestData request) {
+        return request.topics().stream()
+                .flatMap(topic -> topic.partitions().stream())
+                .allMatch(partition -> partition.currentLeaderEpoch() >= 0);
     }
 
     static int limitWaitMs(int requestedWaitMs) {

@@ -87,7 +87,7 @@ class RemoteReadIssuesTest extends KnownIssueFixture {
 
     /** Returns the size of the first response of the leader that has records from offset 0 on. */
     private Optional<Integer> fetchFirstBytes(PartitionId partitionId, boolean readCommitted) {
-        var options = new ReadSession.FetchOptions(1, 1 << 20, 2_000, true, "", readCommitted, true);
+        var options = new ReadSession.FetchOptions(1, 1 << 20, 2_000, true, "", readCommitted, true, false);
         return retryCall(() -> cluster.connectToLeader(partitionId)
                 .callBroker(
                         service -> {

@@ -1,30 +1,34 @@
 package io.tierlog.systemtests.clients;
 
-import static io.tierlog.simulatedio.ExpectedFailures.assertPromise;
-
 import io.tierlog.cli.cluster.NodeName;
-import io.tierlog.simulatedio.ExpectedFailure;
 import io.tierlog.systemtests.harness.Conditions;
 import io.tierlog.systemtests.harness.NodeSettings;
 import io.tierlog.systemtests.harness.Programs;
 import io.tierlog.systemtests.harness.TestClients;
 import io.tierlog.systemtests.harness.TestCluster;
-import java.io.IOException;
+import io.tierlog.systemtests.protocol.RawConnection;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.kafka.clients.admin.NewPartitionReassignment;
 import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.message.FindCoordinatorRequestData;
+import org.apache.kafka.common.message.FindCoordinatorResponseData;
+import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
-/** Clients that keep a preferred read replica for 5 minutes, whatever error it returns. */
+/** kcat and KafkaJS would keep a preferred read replica for 5 minutes, whatever error it returns. confluent-kafka leaves it. */
 @Tag("external")
 class RackConsumerIssuesTest {
     private static final TopicPartition PARTITION = new TopicPartition("events", 0);
@@ -35,7 +39,7 @@ class RackConsumerIssuesTest {
     @Test
     void deliversARecordAfterTheFollowerInTheRackIsRemoved(@TempDir Path directory) throws Exception {
         TestClients clients = cluster.start();
-        Path output = startRackConsumer(clients, createKcatProcess(), directory);
+        Path output = startRackConsumer(clients, createConsumerProcess(ClientProgram.KCAT), directory);
 
         clients.getAdmin()
                 .alterPartitionReassignments(Map.of(PARTITION, Optional.of(new NewPartitionReassignment(List.of(1)))))
@@ -52,32 +56,26 @@ class RackConsumerIssuesTest {
                 () -> Files.readString(output).contains("after"));
     }
 
-    @Test
-    @ExpectedFailure(value = "kcat keeps fetching from a follower that is killed", timingDependent = true)
-    void deliversARecordAfterTheFollowerInTheRackIsKilled(@TempDir Path directory) throws Exception {
-        TestClients clients = cluster.start();
-        Path output = startRackConsumer(clients, createKcatProcess(), directory);
+    @ParameterizedTest
+    @EnumSource(names = {"KCAT", "KAFKAJS", "CONFLUENT_KAFKA"})
+    void deliversARecordAfterTheFollowerInTheRackIsKilled(ClientProgram program, @TempDir Path directory)
+            throws Exception {
+        TestClients clients = cluster.setBrokerCount(3).start();
+        Path output = startRackConsumer(clients, createConsumerProcess(program), directory);
 
         cluster.killNodes(NodeName.nameBroker(2));
-        clients.produceValues(PARTITION, List.of("after"));
+        produceRecord(clients, "after");
 
-        assertPromise(() -> Conditions.waitUntil(
-                "kcat has the second record",
+        Conditions.waitUntil(
+                "the consumer has the second record",
                 Duration.ofSeconds(10),
-                () -> Files.readString(output).contains("after")));
+                () -> Files.readString(output).contains("after"));
     }
 
     @Test
-    @ExpectedFailure(
-            value = "After a redirect to the leader, KafkaJS stalls when that leader stops",
-            timingDependent = true)
     void deliversARecordAfterTheFollowerIsRemovedAndTheLeaderStops(@TempDir Path directory) throws Exception {
         TestClients clients = cluster.setBrokerCount(3).start();
-        ProcessBuilder builder = ClientProgram.KAFKAJS.createProcess(
-                "consume",
-                Map.of("bootstrap.servers", cluster.getBootstrapServers()),
-                Map.of("topic", PARTITION.topic(), "count", Integer.MAX_VALUE, "rack", "west"));
-        Path output = startRackConsumer(clients, builder, directory);
+        Path output = startRackConsumer(clients, createConsumerProcess(ClientProgram.KAFKAJS), directory);
         clients.getAdmin()
                 .alterPartitionReassignments(
                         Map.of(PARTITION, Optional.of(new NewPartitionReassignment(List.of(1, 3)))))
@@ -93,13 +91,42 @@ class RackConsumerIssuesTest {
         cluster.stopNodes(NodeName.nameBroker(1));
         clients.produceValues(PARTITION, List.of("after"));
 
-        assertPromise(() -> Conditions.waitUntil(
+        Conditions.waitUntil(
                 "KafkaJS has the third record",
                 Duration.ofSeconds(15),
-                () -> Files.readString(output).contains("after")));
+                () -> Files.readString(output).contains("after"));
     }
 
-    private ProcessBuilder createKcatProcess() throws IOException {
+    /** The record has a key, because the script of confluent-kafka requires one. */
+    private static void produceRecord(TestClients clients, String value) throws Exception {
+        try (var producer = clients.createProducer(Map.of())) {
+            producer.send(new ProducerRecord<>(PARTITION.topic(), PARTITION.partition(), "key", value))
+                    .get();
+        }
+    }
+
+    private ProcessBuilder createConsumerProcess(ClientProgram program) throws Exception {
+        Map<String, String> settings = Map.of("bootstrap.servers", cluster.getBootstrapServers());
+        if (program == ClientProgram.KAFKAJS) {
+            return program.createProcess(
+                    "group",
+                    settings,
+                    Map.of(
+                            "topic",
+                            PARTITION.topic(),
+                            "count",
+                            Integer.MAX_VALUE,
+                            "rack",
+                            "west",
+                            "group",
+                            findGroupOfBroker(3)));
+        }
+        if (program != ClientProgram.KCAT) {
+            return program.createProcess(
+                    "consume",
+                    settings,
+                    Map.of("topic", PARTITION.topic(), "count", Integer.MAX_VALUE, "client.rack", "west"));
+        }
         return new ProcessBuilder(
                 Programs.findProgram("kcat"),
                 "-Cqu",
@@ -109,7 +136,21 @@ class RackConsumerIssuesTest {
                 "-Xclient.rack=west");
     }
 
-    /** Returns the output file of a consumer that has read the first record from broker 2. */
+    /** Returns a group id with that coordinator. KafkaJS would wait for its session timeout after the loss of its coordinator. */
+    private String findGroupOfBroker(int brokerId) throws Exception {
+        AtomicInteger groupIndex = new AtomicInteger();
+        try (RawConnection connection =
+                new RawConnection(cluster.getLayout().getAddress(NodeName.nameBroker(brokerId)))) {
+            Conditions.waitUntil("a group has its coordinator on brokerId=" + brokerId, () -> {
+                FindCoordinatorResponseData response = connection.call(
+                        new FindCoordinatorRequestData().setKey("group-" + groupIndex.incrementAndGet()), 2);
+                return response.errorCode() == Errors.NONE.code() && response.nodeId() == brokerId;
+            });
+        }
+        return "group-" + groupIndex.get();
+    }
+
+    /** Returns the output file of a consumer in the rack of broker 2 that has read the first record. */
     private Path startRackConsumer(TestClients clients, ProcessBuilder builder, Path directory) throws Exception {
         NodeName follower = NodeName.nameBroker(2);
         cluster.stopNodes(follower);
@@ -118,7 +159,7 @@ class RackConsumerIssuesTest {
         clients.createTopic(
                 new NewTopic(PARTITION.topic(), Map.of(0, List.of(1, 2))).configs(Map.of("min.insync.replicas", "1")));
         clients.waitForFullIsr(PARTITION.topic());
-        clients.produceValues(PARTITION, List.of("before"));
+        produceRecord(clients, "before");
         Path output = directory.resolve("records");
         Process consumer = builder.redirectOutput(output.toFile())
                 .redirectError(ProcessBuilder.Redirect.DISCARD)

@@ -35,6 +35,7 @@ import org.apache.kafka.common.message.CreateTopicsRequestData;
 import org.apache.kafka.common.message.CreateTopicsResponseData;
 import org.apache.kafka.common.message.DeleteTopicsRequestData;
 import org.apache.kafka.common.message.DeleteTopicsResponseData;
+import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.message.InitProducerIdRequestData;
 import org.apache.kafka.common.message.InitProducerIdResponseData;
 import org.apache.kafka.common.message.MetadataRequestData;
@@ -113,15 +114,15 @@ class ReplicaOperationsTest {
         clients.produceValues(partition, values);
 
         try (RawConnection leader = new RawConnection(cluster.getLayout().getAddress(NodeName.nameBroker(1)))) {
-            var redirect = RawTopic.listPartitions(
-                            leader.call(topic.createFetch(0, 0).setRackId("north"), 11))
-                    .getFirst();
+            var redirect = fetchFromRack(leader, topic, "north", 0);
             assertThat(redirect.preferredReadReplica()).isEqualTo(3);
             assertThat(RawTopic.readValues(redirect)).isEmpty();
-            var direct = RawTopic.listPartitions(
-                            leader.call(topic.createFetch(0, 0).setRackId("south"), 11))
-                    .getFirst();
-            assertThat(direct.preferredReadReplica()).isEqualTo(-1);
+            assertThat(fetchFromRack(leader, topic, "south", 0).preferredReadReplica())
+                    .isEqualTo(-1);
+
+            var withoutEpoch = fetchFromRack(leader, topic, "north", -1);
+            assertThat(withoutEpoch.preferredReadReplica()).isEqualTo(-1);
+            assertThat(RawTopic.readValues(withoutEpoch)).isNotEmpty();
         }
         try (KafkaConsumer<String, String> consumer = clients.createConsumer(Map.of("client.rack", "north"))) {
             consumer.assign(List.of(partition));
@@ -136,6 +137,12 @@ class ReplicaOperationsTest {
         BrokerDescription description = clients.getOperatorClient()
                 .sendRequest(cluster.getLayout().getAddress(follower), new OperatorRequest.DescribeBroker());
         assertThat(description.metrics().get("client_sent_bytes_total")).isGreaterThan(1_000_000);
+        try (RawConnection replica = new RawConnection(cluster.getLayout().getAddress(follower))) {
+            Conditions.waitUntil(
+                    "the follower serves a fetch without a leader epoch",
+                    () -> !RawTopic.readValues(fetchFromRack(replica, topic, "north", -1))
+                            .isEmpty());
+        }
     }
 
     @Test
@@ -278,5 +285,12 @@ class ReplicaOperationsTest {
         admin.alterPartitionReassignments(Map.of(PARTITION, Optional.empty()))
                 .all()
                 .get();
+    }
+
+    private static FetchResponseData.PartitionData fetchFromRack(
+            RawConnection connection, RawTopic topic, String rack, int leaderEpoch) throws Exception {
+        var request = topic.createFetch(0, 0).setRackId(rack);
+        request.topics().getFirst().partitions().getFirst().setCurrentLeaderEpoch(leaderEpoch);
+        return RawTopic.listPartitions(connection.call(request, 11)).getFirst();
     }
 }
