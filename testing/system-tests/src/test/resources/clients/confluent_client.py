@@ -57,4 +57,16 @@ def consume_in_group():
     consumer.close()
 
 
-{"produce": produce_records, "consume": consume_records, "group": consume_in_group}[sys.argv[1]]()
+def consume_assigned_topics():
+    consumer = create_consumer({"group.id": options["group"], "enable.auto.commit": False, "auto.offset.reset": "latest"})
+    consumer.assign([TopicPartition(name, 0) for name in topic.split(",")])
+    while True:
+        message = consumer.poll()
+        if message.error():
+            print(message.error(), file=sys.stderr, flush=True)
+        else:
+            print(message.topic(), message.offset(), message.value().decode(), flush=True)
+
+
+COMMANDS = {"produce": produce_records, "consume": consume_records, "group": consume_in_group, "assign": consume_assigned_topics}
+COMMANDS[sys.argv[1]]()

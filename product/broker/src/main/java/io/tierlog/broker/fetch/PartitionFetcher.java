@@ -183,8 +183,9 @@ final class PartitionFetcher implements ServedPartition.Watcher, OffsetReader {
         if (offset > current.getRecords().getEndOffset()) {
             return proveOutOfRange(current, result, false);
         }
-        int preferredReplicaId =
-                leadership != null && hasRack && options.allowRedirect() ? findPreferredReplica(current, options.clientRack()) : -1;
+        int preferredReplicaId = leadership != null && hasRack && options.allowRedirect()
+                ? findPreferredReplica(current, options.clientRack())
+                : -1;
         if (preferredReplicaId >= 0) {
             return addImmediateResult(result, current, Errors.NONE, null, preferredReplicaId);
         }

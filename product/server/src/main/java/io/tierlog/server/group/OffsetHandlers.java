@@ -139,7 +139,10 @@ public final class OffsetHandlers {
                                                 result.topics()
                                                         .forEach(topic -> offsetCount.addAndGet(topic.partitions()
                                                                 .size()));
-                                                return hideOffsets(context, image, result, group.topics() == null);
+                                                return DeletedTopicErrors.allowPartialRetry(
+                                                        context,
+                                                        image,
+                                                        hideOffsets(context, image, result, group.topics() == null));
                                             },
                                             context.loop());
                         },

@@ -81,7 +81,8 @@ final class CommittedConsumer {
                         service -> readPartition(
                                 service,
                                 offset,
-                                new ReadSession.FetchOptions(1, maxBytes, 300, true, broker.getRack(), true, true, true)),
+                                new ReadSession.FetchOptions(
+                                        1, maxBytes, 300, true, broker.getRack(), true, true, true)),
                         Duration.ofSeconds(1))
                 .whenComplete((reads, failure) -> simulation.schedule(Duration.ofMillis(10), () -> {
                     if (failure == null) {
