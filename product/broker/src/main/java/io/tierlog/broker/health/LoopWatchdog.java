@@ -2,6 +2,7 @@ package io.tierlog.broker.health;
 
 import io.tierlog.common.io.EventLoop;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /**
  * Measures how long event loops leave a queued task unexecuted. It counts the caller's ticks, so a pause of the whole process
@@ -14,26 +15,30 @@ final class LoopWatchdog {
     private static final int MAX_EXEMPT_TICKS = 50;
 
     private final List<WatchedLoop> loops;
-    private int exemptTicks;
 
     LoopWatchdog(List<EventLoop> loops) {
         this.loops = loops.stream().map(WatchedLoop::new).toList();
     }
 
-    /** Exempts the time in which the loops apply an image, because fencing the broker would only cause a larger one. */
+    /**
+     * Exempts the time in which the loops apply an image, because fencing the broker would only cause a larger one. Called before
+     * the image is queued. The exemption of a loop starts when it reaches the image, so one that is already blocked gets none.
+     */
     void exemptImage(int changedPartitionCount) {
-        exemptTicks = Math.min(exemptTicks + changedPartitionCount / PARTITIONS_PER_TICK, MAX_EXEMPT_TICKS);
+        int tickCount = changedPartitionCount / PARTITIONS_PER_TICK;
+        if (tickCount > 0) {
+            loops.forEach(loop -> loop.queueExemption(tickCount));
+        }
     }
 
     /** Returns the number of ticks for which the slowest loop has had its task queued. */
     int onTick() {
-        int countedTicks = exemptTicks > 0 ? 0 : 1;
-        exemptTicks = Math.max(exemptTicks - 1, 0);
-        return loops.stream().mapToInt(loop -> loop.onTick(countedTicks)).max().orElse(0);
+        return loops.stream().mapToInt(WatchedLoop::onTick).max().orElse(0);
     }
 
     private static final class WatchedLoop {
         private final EventLoop loop;
+        private final AtomicInteger exemptTicks = new AtomicInteger();
         private volatile boolean taskQueued;
         private int queuedTicks;
 
@@ -41,9 +46,14 @@ final class LoopWatchdog {
             this.loop = loop;
         }
 
-        int onTick(int countedTicks) {
+        void queueExemption(int tickCount) {
+            loop.execute(() -> exemptTicks.updateAndGet(ticks -> Math.min(ticks + tickCount, MAX_EXEMPT_TICKS)));
+        }
+
+        int onTick() {
+            boolean isExempt = exemptTicks.getAndUpdate(ticks -> Math.max(ticks - 1, 0)) > 0;
             if (taskQueued) {
-                queuedTicks += countedTicks;
+                queuedTicks += isExempt ? 0 : 1;
                 return queuedTicks;
             }
             taskQueued = true;

@@ -30,10 +30,19 @@ class LoopWatchdogTest {
     @ParameterizedTest
     @CsvSource({"999, 59", "30000, 30", "1000000, 10"})
     void exemptsABoundedTimeForALargeImage(int changedPartitionCount, int expectedTicks) {
-        node.setBlockedLoops(_ -> true);
         watchdog.exemptImage(changedPartitionCount);
+        simulation.runFor(Duration.ofMillis(10));
+        node.setBlockedLoops(_ -> true);
 
         assertThat(runTicks(60)).isEqualTo(expectedTicks);
+    }
+
+    @Test
+    void exemptsNoLoopThatWasBlockedBeforeTheImage() {
+        node.setBlockedLoops("shard-1"::equals);
+        watchdog.exemptImage(30_000);
+
+        assertThat(runTicks(7)).isEqualTo(6);
     }
 
     private int runTicks(int tickCount) {

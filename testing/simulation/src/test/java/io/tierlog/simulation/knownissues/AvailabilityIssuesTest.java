@@ -107,7 +107,6 @@ class AvailabilityIssuesTest extends KnownIssueFixture {
     }
 
     @Test
-    @ExpectedFailure("A large metadata change delays the fencing of a broker with a blocked shard")
     void replacesABlockedLeaderWithinTwoSecondsDuringALargeMetadataChange() {
         PartitionId orders = createTopic("orders", FIRST_BROKERS, LOCAL_ACK);
         produceValue(orders, "first");
@@ -119,6 +118,23 @@ class AvailabilityIssuesTest extends KnownIssueFixture {
         runForSeconds(2);
 
         assertThat(cluster.getImage().getTopic("large")).isNotNull();
+        assertThat(getState(orders).leaderId()).isIn(2, 3);
+    }
+
+    @Test
+    @ExpectedFailure(
+            "A large metadata change delays the fencing of a broker whose shard blocks after it has reached the change")
+    void replacesALeaderWithinTwoSecondsThatBlocksRightAfterALargeMetadataChange() {
+        PartitionId orders = createTopic("orders", FIRST_BROKERS, LOCAL_ACK);
+        produceValue(orders, "first");
+        assertThat(getState(orders).leaderId()).isOne();
+        cluster.sendToController(new ControllerRequest.CreateTopic(
+                "large", -1, -1, Collections.nCopies(6_000, List.of(6)), new TreeMap<>(LOCAL_ACK), false));
+        simulation.runFor(Duration.ofMillis(100));
+
+        getNode(1).setBlockedLoops(name -> name.startsWith("shard-"));
+        runForSeconds(2);
+
         assertPromise(() -> assertThat(getState(orders).leaderId()).isIn(2, 3));
     }
 }
