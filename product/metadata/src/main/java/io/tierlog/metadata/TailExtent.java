@@ -50,6 +50,11 @@ public record TailExtent(PartitionId partitionId, long startOffset, LogPosition 
         return range.startOffset() < end.endOffset() && startOffset < range.endOffset();
     }
 
+    /** Returns the highest end offset of {@code extents}, and at least {@code minOffset}. */
+    public static long findEndOffset(List<TailExtent> extents, long minOffset) {
+        return extents.stream().mapToLong(extent -> extent.end().endOffset()).reduce(minOffset, Math::max);
+    }
+
     /** Returns the exclusive offset up to which {@code extents}, in the order of their start offsets, have no hole from {@code startOffset} on. */
     public static long findContiguousEndOffset(List<TailExtent> extents, long startOffset) {
         long endOffset = startOffset;

@@ -66,9 +66,9 @@ public record TailStreams(
                 || streams.values().stream().anyMatch(TailStream::lacksLastObject);
     }
 
-    /** Returns the exclusive offset up to which the sealed streams continue a log that ends at {@code logEndOffset}. */
+    /** Returns the exclusive offset up to which a replay must extend a log that ends at {@code logEndOffset}. It stops at a hole as at an unreadable object. */
     public long findReplayEndOffset(PartitionId partitionId, long logEndOffset) {
-        return TailExtent.findContiguousEndOffset(listSealedExtents(partitionId), logEndOffset);
+        return TailExtent.findEndOffset(listSealedExtents(partitionId), logEndOffset);
     }
 
     /** Returns whether the objects of every stream below {@code streamIdLimit}, an earlier {@link #nextStreamId}, are deleted. */

@@ -48,6 +48,11 @@ record CopiesReport(TopicPartition partition, PartitionCopies allCopies) {
         if (replayEndOffset > copies.getRecoverableEndOffset()) {
             lines.add("bucket: tail objects up to offset %d; a recovery keeps them".formatted(replayEndOffset - 1));
         }
+        if (copies.findFirstMissingOffset() < gapStartOffset) {
+            lines.add(
+                    "bucket: no readable segment and no tail object has offset %d, so a recovery stops there. If a segment was unreadable during a restore, repair it and restore again"
+                            .formatted(copies.findFirstMissingOffset()));
+        }
         copies.listLostRanges()
                 .forEach(hole -> lines.add(
                         "bucket: no readable segment has the offsets %d to %d; a recovery makes them a gap of their own"

@@ -68,14 +68,22 @@ public record PartitionCopies(
         return copies.isEmpty() ? remoteEndOffset : copies.getFirst().recoverableEndOffset();
     }
 
-    /** Returns the offset up to which tail objects extend the kept log. */
+    /** Returns the offset up to which a replay must extend the kept log. Only a hole below a surviving segment ends it. */
     public long findReplayEndOffset() {
-        return TailExtent.findContiguousEndOffset(tailExtents, getRecoverableEndOffset());
+        long contiguousEndOffset = TailExtent.findContiguousEndOffset(tailExtents, getRecoverableEndOffset());
+        return contiguousEndOffset < objectEndOffset
+                ? contiguousEndOffset
+                : TailExtent.findEndOffset(tailExtents, contiguousEndOffset);
     }
 
     /** Returns the end of the last record that a recovery keeps, if every tail object is readable. */
     public long findGapStartOffset() {
-        return TailExtent.findContiguousEndOffset(tailExtents, Math.max(findReplayEndOffset(), objectEndOffset));
+        return TailExtent.findEndOffset(tailExtents, Math.max(getRecoverableEndOffset(), objectEndOffset));
+    }
+
+    /** Returns the first offset above the segments and the kept log that no tail object has. Below {@link #findGapStartOffset}, it stops a recovery. */
+    public long findFirstMissingOffset() {
+        return TailExtent.findContiguousEndOffset(tailExtents, Math.max(getRecoverableEndOffset(), objectEndOffset));
     }
 
     /** Returns the offsets below {@link #findGapStartOffset} that a recovery skips. */

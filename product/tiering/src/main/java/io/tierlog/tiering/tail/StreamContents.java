@@ -4,9 +4,14 @@ import io.tierlog.common.PartitionId;
 import io.tierlog.metadata.MetadataImage;
 import io.tierlog.metadata.TailExtent;
 import io.tierlog.objectformat.TailBlock;
+import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 
 /** The records that one stream's objects hold, from which its broker derives the trims. Owned by the uploader's event loop. */
@@ -17,10 +22,14 @@ final class StreamContents {
     /** With more, every second checkpoint is dropped, which only delays trims. */
     private static final int MAX_CHECKPOINT_COUNT = 32;
 
+    /** Twice the longest pause between snapshots. Until one has a segment, a restore that cannot read it needs its records' extent. */
+    private static final Duration EXTENT_RETENTION = Duration.ofMinutes(2);
+
     private final long streamId;
     private final NavigableMap<PartitionId, List<TailExtent>> extentsByPartition = new TreeMap<>();
     private final List<Checkpoint> checkpoints = new ArrayList<>();
     private Checkpoint confirmed = new Checkpoint(0, List.of());
+    private Map<TailExtent, Long> redundancyTimesMs = Map.of();
     private long checkpointDistance = 1;
     private long trimSequence;
 
@@ -42,10 +51,10 @@ final class StreamContents {
 
     /** Adds the blocks of the next object, and returns its {@link TailObject#streamExtents}. */
     List<TailExtent> addObject(List<TailBlock> blocks, MetadataImage image) {
+        Set<TailExtent> expiredExtents = collectExpiredExtents(image);
         extentsByPartition
                 .values()
-                .removeIf(extents ->
-                        extents.removeIf(extent -> extent.isRedundantBeforeSeal(image)) && extents.isEmpty());
+                .removeIf(extents -> extents.removeIf(expiredExtents::contains) && extents.isEmpty());
         for (TailBlock block : blocks) {
             List<TailExtent> extents = extentsByPartition.computeIfAbsent(block.partitionId(), _ -> new ArrayList<>());
             TailExtent last = extents.isEmpty() ? null : extents.getLast();
@@ -85,6 +94,23 @@ final class StreamContents {
             checkpointDistance = Math.max(1, checkpointDistance / 2);
         }
         return trimSequence;
+    }
+
+    /** Dates the extents that {@code image} makes redundant, and returns those that have been so for {@link #EXTENT_RETENTION}. */
+    private Set<TailExtent> collectExpiredExtents(MetadataImage image) {
+        Map<TailExtent, Long> previousTimesMs = redundancyTimesMs;
+        redundancyTimesMs = new HashMap<>();
+        Set<TailExtent> expiredExtents = new HashSet<>();
+        for (TailExtent extent : confirmed.extents()) {
+            if (extent.isRedundantBeforeSeal(image)) {
+                long timeMs = previousTimesMs.getOrDefault(extent, image.clusterTimeMs());
+                redundancyTimesMs.put(extent, timeMs);
+                if (image.clusterTimeMs() - timeMs >= EXTENT_RETENTION.toMillis()) {
+                    expiredExtents.add(extent);
+                }
+            }
+        }
+        return expiredExtents;
     }
 
     private static boolean isRedundant(Checkpoint checkpoint, MetadataImage image) {

@@ -475,11 +475,14 @@ class SimulatedTailTest extends SimulatedScenarioFixture {
         store.clearFaults();
         eraseBrokers(true);
 
+        // The stream still lists the removed tail objects, so the recovery stops at them until they are given up.
+        var request = new ControllerRequest.RecoverPartition(
+                partitionId, List.of(), /* provenOnly= */ false, /* keepUnproven= */ false, /* skipUnreadable= */ true);
         new Operator(cluster, checker)
                 .repeatUntil(
                         "a writable leader",
                         () -> getState().hasWritableLeader(),
-                        () -> cluster.sendToController(new ControllerRequest.RecoverPartition(partitionId)));
+                        () -> cluster.sendToController(request));
 
         assertThat(getRemoteLog().gaps()).hasSize(2).startsWith(hole);
         assertThat(getRemoteLog().gaps().getLast().startOffset()).isEqualTo(endOffset);

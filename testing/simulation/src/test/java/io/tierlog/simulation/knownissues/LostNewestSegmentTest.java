@@ -1,0 +1,70 @@
+package io.tierlog.simulation.knownissues;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tierlog.common.OffsetRange;
+import io.tierlog.common.PartitionId;
+import io.tierlog.metadata.rpc.ControllerRequest;
+import io.tierlog.objectformat.ObjectKeys;
+import io.tierlog.simulatedio.StoreCall;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/** Every disk is lost together with a partition's only segment, which no snapshot has. Tail objects have a later record. */
+class LostNewestSegmentTest extends KnownIssueFixture {
+    @Test
+    void replaysTheRecordsOfTheSegmentFromTailObjects() {
+        PartitionId orders = loseSegmentAndDisks(1);
+
+        recoverPartitions();
+
+        assertThat(consumeValues(orders).values()).containsExactly("first", "second");
+    }
+
+    @Test
+    void stopsAtAHoleAndRetainsTheTailAboveIt() {
+        PartitionId orders = loseSegmentAndDisks(130);
+        startBrokers(ALL_BROKERS);
+        runForSeconds(15);
+
+        sendToController(new ControllerRequest.RecoverPartition(orders));
+        runForSeconds(15);
+
+        assertThat(getState(orders).hasWritableLeader()).isFalse();
+        assertThat(getState(orders).findUnreadableTail()).isEqualTo(new OffsetRange(0, 2));
+
+        sendToController(new ControllerRequest.RecoverPartition(
+                orders, List.of(), /* provenOnly= */ false, /* keepUnproven= */ false, /* skipUnreadable= */ true));
+        runForSeconds(15);
+
+        assertThat(getState(orders).hasWritableLeader()).isTrue();
+        assertThat(FIRST_BROKERS.stream().flatMap(brokerId -> getNode(brokerId).getDisk().listFiles().stream()))
+                .anyMatch(file -> file.toString().contains("retained/" + orders.topicId()));
+    }
+
+    /** After the segment's upload, snapshots keep failing for {@code delaySeconds} before the next record. */
+    private PartitionId loseSegmentAndDisks(int delaySeconds) {
+        PartitionId orders =
+                createTopic("orders", FIRST_BROKERS, Map.of("remote.ack.enable", "true", "segment.ms", "3000"));
+        PartitionId other = createTopic("other", FIRST_BROKERS, REMOTE_ACK);
+        produceValue(other, "first");
+        runForSeconds(5);
+        refuseStoreCalls(call ->
+                call.operation() == StoreCall.Operation.PUT && call.key().startsWith("metadata/"));
+        produceValue(orders, "first");
+        simulation.runUntil(() -> getRemoteLog(orders).endOffset() == 1);
+        String key = ObjectKeys.formatSegmentKey(
+                cluster.getImage().clusterId(),
+                orders,
+                getRemoteLog(orders).segments().getLast());
+        runForSeconds(1);
+        produceValue(other, "second");
+        runForSeconds(delaySeconds);
+        produceValue(orders, "second");
+        eraseBrokers(ALL_BROKERS);
+        store.getBucket().removeObject(key);
+        restoreControllers();
+        return orders;
+    }
+}
