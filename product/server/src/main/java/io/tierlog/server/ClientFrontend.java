@@ -18,6 +18,7 @@ import io.tierlog.server.fetch.FetchHandler;
 import io.tierlog.server.fetch.FetchSessionBudget;
 import io.tierlog.server.fetch.ListOffsetsHandler;
 import io.tierlog.server.fetch.OffsetForLeaderEpochHandler;
+import io.tierlog.server.fetch.PositionCheck;
 import io.tierlog.server.network.KafkaListener;
 import io.tierlog.server.network.ListenerConfig;
 import io.tierlog.server.network.ListenerSecurity;
@@ -91,10 +92,14 @@ final class ClientFrontend {
         table.registerHandler(ApiKeys.METADATA, new MetadataHandler(metadata, autoCreateTopics));
         table.registerHandler(ApiKeys.DESCRIBE_CLUSTER, new DescribeClusterHandler(metadata));
         table.registerHandler(ApiKeys.DESCRIBE_TOPIC_PARTITIONS, new DescribeTopicPartitionsHandler(metadata));
-        table.registerHandler(ApiKeys.FETCH, new FetchHandler(metadata, readService, quotas, fetchSessionBudget));
+        table.registerHandler(ApiKeys.FETCH, createFetchHandler(metadata, readService, PositionCheck.NONE));
         table.registerHandler(ApiKeys.LIST_OFFSETS, new ListOffsetsHandler(metadata, readService));
         table.registerHandler(ApiKeys.OFFSET_FOR_LEADER_EPOCH, new OffsetForLeaderEpochHandler(metadata, readService));
         return table;
+    }
+
+    FetchHandler createFetchHandler(ShardMetadata metadata, ReadService readService, PositionCheck positionCheck) {
+        return new FetchHandler(metadata, readService, quotas, fetchSessionBudget, positionCheck);
     }
 
     /** Each queue has an event loop of its own, on which no record is written or fetched. */

@@ -28,6 +28,7 @@ import org.apache.kafka.common.message.ListOffsetsResponseData.ListOffsetsPartit
 import org.apache.kafka.common.protocol.ByteBufferAccessor;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.ListOffsetsRequest;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Answers ListOffsets on a reader. Answers that depend on records which are not uploaded come from the partition's leader,
@@ -75,10 +76,8 @@ final class ReaderOffsetsHandler implements ApiHandler<ListOffsetsRequest> {
         Map<BrokerRegistration, List<Query>> queriesByLeader = new LinkedHashMap<>();
         for (Query query : listQueries(image, request, response)) {
             Partition partition = image.getPartition(query.key().partitionId());
-            BrokerRegistration leader = partition == null || !partition.state().hasWritableLeader()
-                    ? null
-                    : image.getBroker(partition.state().leaderId());
-            if (leader != null && ImageQueries.isListed(leader)) {
+            BrokerRegistration leader = partition == null ? null : findLeader(image, partition);
+            if (leader != null) {
                 queriesByLeader.computeIfAbsent(leader, _ -> new ArrayList<>()).add(query);
             } else if (query.timestamp() == ListOffsetsRequest.LATEST_TIMESTAMP) {
                 query.result()
@@ -94,6 +93,14 @@ final class ReaderOffsetsHandler implements ApiHandler<ListOffsetsRequest> {
         return CompletableFuture.allOf(queriesByLeader.entrySet().stream()
                 .map(entry -> queryLeader(entry.getKey(), context, request, entry.getValue()))
                 .toArray(CompletableFuture<?>[]::new));
+    }
+
+    /** Returns the leader that knows the records which are not uploaded, or null. */
+    static @Nullable BrokerRegistration findLeader(MetadataImage image, Partition partition) {
+        BrokerRegistration leader = partition.state().hasWritableLeader()
+                ? image.getBroker(partition.state().leaderId())
+                : null;
+        return leader != null && ImageQueries.isListed(leader) ? leader : null;
     }
 
     /** Returns the entries whose answer a later record can change. {@code response} has the order of {@code request}. */
@@ -138,16 +145,22 @@ final class ReaderOffsetsHandler implements ApiHandler<ListOffsetsRequest> {
                 .setTargetTimes(List.copyOf(topics.values()))
                 .setTimeoutMs(Math.min(request.timeoutMs(), MAX_TIMEOUT_MS))
                 .build(request.version());
+        return forwardQuery(forwarder, leader, context, forwarded)
+                .thenAccept(response -> applyResponse(queries, response));
+    }
+
+    /** Returns the response of {@code leader}, which is empty after a failure. */
+    static CompletableFuture<ListOffsetsResponseData> forwardQuery(
+            GroupForwarder forwarder, BrokerRegistration leader, RequestContext context, ListOffsetsRequest request) {
         CompletableFuture<byte[]> body;
         try {
-            body = forwarder.forwardRequest(leader, context, forwarded);
+            body = forwarder.forwardRequest(leader, context, request);
         } catch (RequestException e) {
             body = CompletableFuture.failedFuture(e);
         }
         return body.thenApply(bytes ->
                         new ListOffsetsResponseData(new ByteBufferAccessor(ByteBuffer.wrap(bytes)), request.version()))
-                .exceptionally(_ -> new ListOffsetsResponseData())
-                .thenAccept(response -> applyResponse(queries, response));
+                .exceptionally(_ -> new ListOffsetsResponseData());
     }
 
     private void applyResponse(List<Query> queries, ListOffsetsResponseData response) {

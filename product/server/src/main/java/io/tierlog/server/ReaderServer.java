@@ -123,6 +123,9 @@ final class ReaderServer {
                 ApiKeys.LIST_OFFSETS,
                 new ReaderOffsetsHandler(
                         new ListOffsetsHandler(metadata, shard), clusterMetadata, forwarder, reportedOffsets));
+        table.registerHandler(
+                ApiKeys.FETCH,
+                frontend.createFetchHandler(metadata, shard, new ReaderPositionCheck(clusterMetadata, forwarder)));
         return table;
     }
 

@@ -15,6 +15,7 @@ import io.tierlog.server.api.RequestContext;
 import io.tierlog.server.api.ShardMetadata;
 import io.tierlog.server.network.ClientConnection;
 import io.tierlog.server.session.ClientQuotas;
+import java.util.Map;
 import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -51,10 +52,16 @@ public final class FetchHandler implements ApiHandler<FetchRequest> {
     private final ReadService readService;
     private final ClientQuotas quotas;
     private final FetchSessionBudget budget;
+    private final PositionCheck positionCheck;
     private int lastSessionId;
 
     public FetchHandler(
-            ShardMetadata metadata, ReadService readService, ClientQuotas quotas, FetchSessionBudget budget) {
+            ShardMetadata metadata,
+            ReadService readService,
+            ClientQuotas quotas,
+            FetchSessionBudget budget,
+            PositionCheck positionCheck) {
+        this.positionCheck = positionCheck;
         this.budget = budget;
         this.metadata = metadata;
         this.readService = readService;
@@ -79,7 +86,9 @@ public final class FetchHandler implements ApiHandler<FetchRequest> {
                         // With many topics, a refresh costs the shard less than the lookups.
                         image -> data.topics().size() <= MAX_CHECKED_TOPIC_COUNT
                                 && data.topics().stream().allMatch(topic -> hasPartitions(image, topic, usesTopicIds)))
-                .thenCompose(image -> updateSession(context, data, image))
+                .thenCompose(image -> positionCheck
+                        .findEndOffsets(context, data, image)
+                        .thenCompose(endOffsets -> updateSession(context, data, image, endOffsets)))
                 .whenComplete((_, _) -> budget.addPartitions(-partitionCount))
                 .thenCompose(Supplier::get);
     }
@@ -99,7 +108,7 @@ public final class FetchHandler implements ApiHandler<FetchRequest> {
 
     /** Applies the partitions of {@code request} to its session, and returns the operation that reads them. */
     private CompletableFuture<Supplier<CompletableFuture<FetchResponseData>>> updateSession(
-            RequestContext context, FetchRequestData request, MetadataImage image) {
+            RequestContext context, FetchRequestData request, MetadataImage image, Map<PartitionId, Long> endOffsets) {
         if (context.connection().isClosed()) {
             return CompletableFuture.completedFuture(FetchHandler::createEmptyResponse);
         }
@@ -115,7 +124,7 @@ public final class FetchHandler implements ApiHandler<FetchRequest> {
                 request.topics(),
                 topic -> {
                     if (!context.connection().isClosed()) {
-                        updatePartitions(session, topic, image, context, builder);
+                        updatePartitions(session, topic, image, endOffsets, context, builder);
                     }
                 },
                 () -> {
@@ -123,7 +132,8 @@ public final class FetchHandler implements ApiHandler<FetchRequest> {
                         result.complete(FetchHandler::createEmptyResponse);
                     } else {
                         removePartitions(session, request, image, context);
-                        result.complete(() -> readRecords(context, request, image, session, builder));
+                        result.complete(
+                                () -> readRecords(context, request, image, session, builder, !endOffsets.isEmpty()));
                     }
                 });
         return result;
@@ -138,7 +148,8 @@ public final class FetchHandler implements ApiHandler<FetchRequest> {
             FetchRequestData request,
             MetadataImage image,
             FetchSession session,
-            FetchResponseBuilder builder) {
+            FetchResponseBuilder builder,
+            boolean hasUnverifiedPosition) {
         CompletableFuture<FetchResponseData> response = new CompletableFuture<>();
         ClientQuotas.Account quota = findQuota(context, image);
         boolean withinLimit = budget.allowsSessions();
@@ -154,6 +165,7 @@ public final class FetchHandler implements ApiHandler<FetchRequest> {
                                     // A session has only readable partitions. After its end, the client repeats all.
                                     boolean keepSession = request.sessionEpoch() != FetchMetadata.FINAL_EPOCH
                                             && withinLimit
+                                            && !hasUnverifiedPosition
                                             && !builder.hasRefusedPartition()
                                             && !session.isEmpty();
                                     if (!keepSession) {
@@ -205,6 +217,7 @@ public final class FetchHandler implements ApiHandler<FetchRequest> {
             FetchSession session,
             FetchTopic requestTopic,
             MetadataImage image,
+            Map<PartitionId, Long> endOffsets,
             RequestContext context,
             FetchResponseBuilder builder) {
         boolean usesTopicIds = usesTopicIds(context);
@@ -217,7 +230,13 @@ public final class FetchHandler implements ApiHandler<FetchRequest> {
             if (denied) {
                 builder.addRefusedPartition(requestTopic, partition.partition(), Errors.TOPIC_AUTHORIZATION_FAILED);
             } else if (topic != null && ImageQueries.hasPartition(topic, partition.partition())) {
-                session.updatePartition(topic, partition);
+                PartitionId partitionId = new PartitionId(topic.topicId(), partition.partition());
+                if (partition.fetchOffset() > endOffsets.getOrDefault(partitionId, PositionCheck.UNKNOWN_END_OFFSET)) {
+                    session.removePartition(partitionId);
+                    builder.addRefusedPartition(requestTopic, partition.partition(), Errors.OFFSET_OUT_OF_RANGE);
+                } else {
+                    session.updatePartition(topic, partition);
+                }
             } else {
                 builder.addRefusedPartition(
                         requestTopic,
@@ -291,13 +310,13 @@ public final class FetchHandler implements ApiHandler<FetchRequest> {
                         .allMatch(partition -> ImageQueries.hasPartition(topic, partition.partition()));
     }
 
-    private static @Nullable Topic findTopic(MetadataImage image, FetchTopic topic, boolean usesTopicIds) {
+    public static @Nullable Topic findTopic(MetadataImage image, FetchTopic topic, boolean usesTopicIds) {
         return usesTopicIds
                 ? image.getTopicByClientId(ImageQueries.convertFromKafkaId(topic.topicId()))
                 : image.getTopic(topic.topic());
     }
 
-    private static boolean usesTopicIds(RequestContext context) {
+    public static boolean usesTopicIds(RequestContext context) {
         return context.getVersion() >= FetchResponseBuilder.FIRST_TOPIC_ID_VERSION;
     }
 }

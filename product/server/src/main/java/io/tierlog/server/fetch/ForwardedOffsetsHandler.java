@@ -14,6 +14,9 @@ import org.apache.kafka.common.requests.ListOffsetsRequest;
 
 /** Answers ListOffsets for a reader, and has the records uploaded that its client may then fetch there. */
 public final class ForwardedOffsetsHandler implements ApiHandler<ListOffsetsRequest> {
+    /** The {@code replicaId} of a query whose answer no client reads up to. */
+    public static final int NO_UPLOAD_REPLICA_ID = ListOffsetsRequest.DEBUGGING_REPLICA_ID;
+
     private final ShardMetadata metadata;
     private final LogService logService;
     private final ListOffsetsHandler delegate;
@@ -27,6 +30,9 @@ public final class ForwardedOffsetsHandler implements ApiHandler<ListOffsetsRequ
     @Override
     public CompletableFuture<ListOffsetsResponseData> handleRequest(
             RequestContext context, ListOffsetsRequest request) {
+        if (request.replicaId() == NO_UPLOAD_REPLICA_ID) {
+            return delegate.handleRequest(context, request);
+        }
         return delegate.handleRequest(context, request)
                 .thenApplyAsync(
                         response -> {

@@ -293,6 +293,40 @@ class ReaderTest {
     }
 
     @Test
+    void deliversTheFirstRecordsOfARecreatedTopicToAnOpenConsumer() throws Exception {
+        TopicPartition partition = createTopic("recreated", "old-0", "old-1", "old-2");
+        try (var consumer = readers.createConsumer(Map.of("fetch.max.wait.ms", 100, "auto.offset.reset", "earliest"))) {
+            consumer.assign(List.of(partition));
+            assertThat(pollValues(consumer, 3)).hasSize(3);
+
+            clients.getAdmin().deleteTopics(List.of(partition.topic())).all().get();
+            createTopic(partition.topic(), "new-0");
+
+            assertThat(pollValues(consumer, 1)).containsExactly("new-0");
+        }
+    }
+
+    @Test
+    void validatesAPositionWhenItsPartitionHasALeaderAgain() throws Exception {
+        TopicPartition partition = new TopicPartition("unverified", 0);
+        clients.createTopic(new NewTopic(partition.topic(), Map.of(0, List.of(3))));
+        clients.produceValues(partition, List.of("first"));
+        assertThat(readers.readValues(partition)).containsExactly("first");
+        try (var consumer = readers.createConsumer(Map.of("fetch.max.wait.ms", 100, "auto.offset.reset", "none"))) {
+            consumer.assign(List.of(partition));
+            consumer.seek(partition, 2);
+            CLUSTER.killNodes(NodeName.nameBroker(3));
+            try {
+                assertThat(consumer.poll(Duration.ofSeconds(2))).isEmpty();
+            } finally {
+                CLUSTER.startNodes();
+            }
+
+            assertThatThrownBy(() -> pollValues(consumer, 1)).isInstanceOf(OffsetOutOfRangeException.class);
+        }
+    }
+
+    @Test
     void endsCommittedReadsAtTheOpenTransaction() throws Exception {
         TopicPartition partition = createTopic("transactions", "plain");
         try (var producer = clients.createProducer(Map.of("transactional.id", "billing"));
