@@ -41,7 +41,7 @@ final class ReaderOffsetsHandler implements ApiHandler<ListOffsetsRequest> {
     record OffsetKey(PartitionId partitionId, IsolationLevel isolationLevel) {}
 
     /** {@code result} starts with the answer for the uploaded records. */
-    private record Query(String topicName, OffsetKey key, long timestamp, ListOffsetsPartitionResponse result) {}
+    record Query(String topicName, OffsetKey key, long timestamp, ListOffsetsPartitionResponse result) {}
 
     private final ListOffsetsHandler uploadedOffsets;
     private final ShardMetadata clusterMetadata;
@@ -103,17 +103,17 @@ final class ReaderOffsetsHandler implements ApiHandler<ListOffsetsRequest> {
         return leader != null && ImageQueries.isListed(leader) ? leader : null;
     }
 
-    /** Returns the entries whose answer a later record can change. {@code response} has the order of {@code request}. */
-    private static List<Query> listQueries(
-            MetadataImage image, ListOffsetsRequest request, ListOffsetsResponseData response) {
+    /**
+     * Returns the entries whose answer a later record can change, and sets an error in those whose topic {@code image} no longer
+     * has. {@code response} has the order of {@code request}.
+     */
+    static List<Query> listQueries(MetadataImage image, ListOffsetsRequest request, ListOffsetsResponseData response) {
         List<Query> queries = new ArrayList<>();
         IsolationLevel isolationLevel = ListOffsetsHandler.getIsolationLevel(request);
         for (int topicIndex = 0; topicIndex < request.topics().size(); topicIndex++) {
             ListOffsetsTopic requestTopic = request.topics().get(topicIndex);
             Topic topic = image.getTopic(requestTopic.name());
-            for (int index = 0;
-                    topic != null && index < requestTopic.partitions().size();
-                    index++) {
+            for (int index = 0; index < requestTopic.partitions().size(); index++) {
                 long timestamp = requestTopic.partitions().get(index).timestamp();
                 ListOffsetsPartitionResponse result =
                         response.topics().get(topicIndex).partitions().get(index);
@@ -121,6 +121,12 @@ final class ReaderOffsetsHandler implements ApiHandler<ListOffsetsRequest> {
                         && (timestamp == ListOffsetsRequest.LATEST_TIMESTAMP
                                 || timestamp == ListOffsetsRequest.MAX_TIMESTAMP
                                 || (timestamp >= 0 && result.offset() < 0))) {
+                    if (topic == null) {
+                        result.setErrorCode(Errors.UNKNOWN_TOPIC_OR_PARTITION.code())
+                                .setOffset(-1)
+                                .setTimestamp(-1);
+                        continue;
+                    }
                     OffsetKey key =
                             new OffsetKey(new PartitionId(topic.topicId(), result.partitionIndex()), isolationLevel);
                     queries.add(new Query(requestTopic.name(), key, timestamp, result));
