@@ -19,7 +19,7 @@ import java.util.UUID;
 import java.util.stream.IntStream;
 
 /** One shard on a simulated node, with tiny sizes, for scenario tests. */
-final class SimulatedStorage {
+public final class SimulatedStorage {
     static final Path DIRECTORY = Path.of("/data");
     static final PartitionId PARTITION = new PartitionId(new UUID(1, 2), 0);
     static final Duration PRODUCER_EXPIRATION = Duration.ofHours(1);
@@ -101,7 +101,7 @@ final class SimulatedStorage {
     }
 
     /** Returns sizes with which a few small batches reach every limit. */
-    static StorageConfig createStorageConfig(Path directory, int shardCount, Duration producerExpiration) {
+    public static StorageConfig createStorageConfig(Path directory, int shardCount, Duration producerExpiration) {
         return new StorageConfig(
                 directory,
                 shardCount,

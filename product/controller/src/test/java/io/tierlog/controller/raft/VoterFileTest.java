@@ -5,11 +5,16 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.tierlog.common.format.CorruptDataException;
+import io.tierlog.common.io.Disk;
 import io.tierlog.runtime.system.FileSystemDisk;
+import io.tierlog.simulatedio.FuzzRunner;
+import io.tierlog.simulatedio.Mutations;
+import io.tierlog.simulatedio.Simulation;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
 import org.apache.ratis.proto.RaftProtos.RaftPeerProto;
@@ -50,6 +55,20 @@ class VoterFileTest {
             writeFile(successor);
             assertThatCode(file::verifyFile).doesNotThrowAnyException();
         }
+    }
+
+    @Test
+    void acceptsOrRefusesMutatedFiles() {
+        byte[] content = encodeEntry(3, 300, "1-initial", "2-initial", "3-initial");
+        FuzzRunner.runDecoders(Map.of("voter file", random -> {
+            Disk disk = new Simulation(1).createNode("controller").getDisk().getFileAccess();
+            disk.createDirectories(directory);
+            VoterFile file = new VoterFile(disk, directory);
+            disk.replaceFile(directory.resolve("raft-meta.conf"), content);
+            file.updateCopy();
+            disk.replaceFile(directory.resolve("raft-meta.conf"), Mutations.mutateBytes(content, random));
+            file.verifyFile();
+        }));
     }
 
     private VoterFile storeCopy(byte[] content) throws IOException {
