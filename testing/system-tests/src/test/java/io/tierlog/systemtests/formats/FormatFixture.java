@@ -1,6 +1,14 @@
 package io.tierlog.systemtests.formats;
 
+import io.tierlog.cli.cluster.ClusterLayout;
+import io.tierlog.runtime.system.SpaceReserve;
+import io.tierlog.server.operator.OperatorRequest;
+import io.tierlog.systemtests.harness.Conditions;
 import io.tierlog.systemtests.harness.Programs;
+import io.tierlog.systemtests.harness.TestClients;
+import io.tierlog.systemtests.harness.TestCluster;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -8,8 +16,11 @@ import java.util.Random;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.header.internals.RecordHeader;
 
 /** The contents of a stored data set. Stored archives depend on these values, so they must not change. */
 final class FormatFixture {
@@ -58,12 +69,94 @@ final class FormatFixture {
 
     /** Returns the file names, oldest release first. */
     static List<String> listArchives() {
-        return Stream.of(DIRECTORY.toFile().list()).sorted().toList();
+        return listArchives(DIRECTORY);
     }
 
+    static List<String> listArchives(Path directory) {
+        return Stream.of(directory.toFile().list()).sorted().toList();
+    }
+
+    /** Stores {@code paths}, which are relative to {@code clusterDirectory}. */
+    static void packArchive(Path archive, Path clusterDirectory, List<String> paths) throws Exception {
+        Files.createDirectories(archive.getParent());
+        ProcessBuilder builder = new ProcessBuilder(
+                "tar",
+                "--create",
+                "--gzip",
+                "--file=" + archive,
+                "--directory=" + clusterDirectory,
+                "--sort=name",
+                "--owner=0",
+                "--group=0",
+                "--numeric-owner",
+                // The lock files name the process and its host.
+                "--exclude=*lock",
+                "--exclude=" + SpaceReserve.FILE_NAME);
+        builder.command().addAll(paths);
+        Programs.runProgram(builder, "").requireSuccess();
+    }
+
+    /** {@code archive} is absolute, or relative to {@link #DIRECTORY}. */
     static void unpackArchive(String archive, Path outputDirectory) throws Exception {
         Programs.runProgram("", "tar", "-xzf", DIRECTORY.resolve(archive).toString(), "-C", outputDirectory.toString())
                 .requireSuccess();
+    }
+
+    /** Configures {@code nodeCount} brokers and as many controllers with the data of {@code archive}. */
+    static void unpackCluster(Path archive, TestCluster cluster, int nodeCount) throws Exception {
+        cluster.getDirectory()
+                .configureCluster(
+                        new ClusterLayout(
+                                nodeCount, nodeCount, cluster.getBasePort(), null, TestCluster.BUCKET, List.of()),
+                        NODE_SETTINGS);
+        cluster.eraseNodes();
+        unpackArchive(archive.toString(), cluster.getDirectory().getPath());
+    }
+
+    static void restoreFromBucket(TestCluster cluster) throws Exception {
+        cluster.eraseNodes();
+        Programs.runTierlog("restore", "--directory=" + cluster.getDirectory().getPath())
+                .requireSuccess();
+        cluster.startNodes();
+    }
+
+    static void recoverPartitions(TestCluster cluster) throws Exception {
+        Conditions.waitUntil("every partition accepts writes", () -> {
+            cluster.runCommand("partition", "recover", "--all", "--accept-data-loss");
+            return cluster
+                    .getClients()
+                    .getOperatorClient()
+                    .sendRequest(new OperatorRequest.DescribeCluster())
+                    .topics()
+                    .stream()
+                    .flatMap(topic -> topic.partitions().stream())
+                    .allMatch(partition -> partition.leaderId() >= 0 && !partition.readOnly());
+        });
+    }
+
+    static List<Event> readEvents(TestClients clients, TopicPartition partition) throws Exception {
+        return clients.readPartition(partition).stream()
+                .map(FormatFixture::toEvent)
+                .toList();
+    }
+
+    static Event toEvent(ConsumerRecord<String, String> record) {
+        return new Event(
+                record.offset(),
+                record.timestamp(),
+                record.key(),
+                record.value(),
+                new String(record.headers().lastHeader(HEADER_KEY).value(), StandardCharsets.UTF_8));
+    }
+
+    static ProducerRecord<String, String> createRecord(TopicPartition partition, Event event) {
+        return new ProducerRecord<>(
+                partition.topic(),
+                partition.partition(),
+                event.timestampMs(),
+                event.key(),
+                event.value(),
+                List.of(new RecordHeader(HEADER_KEY, event.header().getBytes(StandardCharsets.UTF_8))));
     }
 
     static boolean isCommitted(int transactionNumber) {

@@ -5,15 +5,11 @@ import static io.tierlog.systemtests.formats.FormatFixture.RECORD_COUNT;
 import static io.tierlog.systemtests.formats.FormatFixture.REMOTE_PARTITION;
 
 import io.tierlog.cli.cluster.NodeName;
-import io.tierlog.runtime.system.SpaceReserve;
-import io.tierlog.systemtests.formats.FormatFixture.Event;
 import io.tierlog.systemtests.harness.BucketSnapshots;
 import io.tierlog.systemtests.harness.Conditions;
 import io.tierlog.systemtests.harness.Programs;
 import io.tierlog.systemtests.harness.TestClients;
 import io.tierlog.systemtests.harness.TestCluster;
-import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -23,7 +19,6 @@ import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.header.internals.RecordHeader;
 import org.apache.kafka.common.quota.ClientQuotaAlteration;
 import org.apache.kafka.common.quota.ClientQuotaEntity;
 import org.junit.jupiter.api.Test;
@@ -74,25 +69,10 @@ class FormatFixtureGenerator {
         cluster.killNodes();
         transactionalProducer.close(Duration.ZERO);
 
-        Files.createDirectories(FormatFixture.DIRECTORY);
-        Programs.runProgram(
-                        "",
-                        "tar",
-                        "--create",
-                        "--gzip",
-                        "--file=" + FormatFixture.DIRECTORY.resolve(System.getProperty("fixture.version") + ".tar.gz"),
-                        "--directory=" + cluster.getDirectory().getPath(),
-                        "--sort=name",
-                        "--owner=0",
-                        "--group=0",
-                        "--numeric-owner",
-                        // The lock files name the process and its host.
-                        "--exclude=*lock",
-                        "--exclude=" + SpaceReserve.FILE_NAME,
-                        BROKER + "/data",
-                        CONTROLLER + "/data",
-                        "object-store")
-                .requireSuccess();
+        FormatFixture.packArchive(
+                FormatFixture.DIRECTORY.resolve(System.getProperty("fixture.version") + ".tar.gz"),
+                cluster.getDirectory().getPath(),
+                List.of(BROKER + "/data", CONTROLLER + "/data", "object-store"));
     }
 
     /** A restore is the quickest way to a generation claim and to a Raft snapshot. */
@@ -235,22 +215,11 @@ class FormatFixtureGenerator {
             throws Exception {
         try (var producer = clients.createProducer(Map.of("compression.type", codec))) {
             var sends = FormatFixture.createEvents(partition, startOffset, endOffset).stream()
-                    .map(event -> producer.send(createRecord(partition, event)))
+                    .map(event -> producer.send(FormatFixture.createRecord(partition, event)))
                     .toList();
             for (var send : sends) {
                 send.get();
             }
         }
-    }
-
-    private static ProducerRecord<String, String> createRecord(TopicPartition partition, Event event) {
-        return new ProducerRecord<>(
-                partition.topic(),
-                partition.partition(),
-                event.timestampMs(),
-                event.key(),
-                event.value(),
-                List.of(new RecordHeader(
-                        FormatFixture.HEADER_KEY, event.header().getBytes(StandardCharsets.UTF_8))));
     }
 }

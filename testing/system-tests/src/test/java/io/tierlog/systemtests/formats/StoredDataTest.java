@@ -6,20 +6,16 @@ import static io.tierlog.systemtests.formats.FormatFixture.REMOTE_PARTITION;
 import static io.tierlog.systemtests.formats.FormatFixture.REMOTE_START_OFFSET;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tierlog.cli.cluster.ClusterLayout;
 import io.tierlog.localstore.proxy.Fault;
 import io.tierlog.localstore.proxy.FaultRule;
 import io.tierlog.server.operator.OperatorRequest;
 import io.tierlog.systemtests.formats.FormatFixture.Event;
 import io.tierlog.systemtests.harness.Conditions;
-import io.tierlog.systemtests.harness.Programs;
 import io.tierlog.systemtests.harness.TestClients;
 import io.tierlog.systemtests.harness.TestCluster;
-import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
-import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -75,7 +71,7 @@ class StoredDataTest {
 
         var records = clients.readPartition(REMOTE_PARTITION);
         assertThat(records.removeLast().value()).isEqualTo("new");
-        assertThat(records.stream().map(StoredDataTest::toEvent))
+        assertThat(records.stream().map(FormatFixture::toEvent))
                 .isEqualTo(FormatFixture.createEvents(REMOTE_PARTITION, REMOTE_START_OFFSET, RECORD_COUNT));
     }
 
@@ -96,17 +92,7 @@ class StoredDataTest {
     @MethodSource("listArchivesFromLevel2")
     void recoversTheTailObjectsFromTheBucketAlone(String archive) throws Exception {
         restoreFromBucket(archive);
-        Conditions.waitUntil("every partition accepts writes", () -> {
-            cluster.runCommand("partition", "recover", "--all", "--accept-data-loss");
-            return cluster
-                    .getClients()
-                    .getOperatorClient()
-                    .sendRequest(new OperatorRequest.DescribeCluster())
-                    .topics()
-                    .stream()
-                    .flatMap(topic -> topic.partitions().stream())
-                    .allMatch(partition -> partition.leaderId() >= 0 && !partition.readOnly());
-        });
+        FormatFixture.recoverPartitions(cluster);
         assertThat(readEvents(LOCAL_PARTITION)).isEqualTo(FormatFixture.createEvents(LOCAL_PARTITION, 0, RECORD_COUNT));
         assertCommittedOffset();
         assertLevel2Contents();
@@ -151,33 +137,14 @@ class StoredDataTest {
 
     private void restoreFromBucket(String archive) throws Exception {
         unpackArchive(archive);
-        cluster.eraseNodes();
-        Programs.runTierlog("restore", "--directory=" + cluster.getDirectory().getPath())
-                .requireSuccess();
-        cluster.startNodes();
+        FormatFixture.restoreFromBucket(cluster);
     }
 
     private void unpackArchive(String archive) throws Exception {
-        cluster.getDirectory()
-                .configureCluster(
-                        new ClusterLayout(1, 1, cluster.getBasePort(), null, TestCluster.BUCKET, List.of()),
-                        FormatFixture.NODE_SETTINGS);
-        cluster.eraseNodes();
-        FormatFixture.unpackArchive(archive, cluster.getDirectory().getPath());
+        FormatFixture.unpackCluster(FormatFixture.DIRECTORY.resolve(archive), cluster, 1);
     }
 
     private List<Event> readEvents(TopicPartition partition) throws Exception {
-        return cluster.getClients().readPartition(partition).stream()
-                .map(StoredDataTest::toEvent)
-                .toList();
-    }
-
-    private static Event toEvent(ConsumerRecord<String, String> record) {
-        return new Event(
-                record.offset(),
-                record.timestamp(),
-                record.key(),
-                record.value(),
-                new String(record.headers().lastHeader(FormatFixture.HEADER_KEY).value(), StandardCharsets.UTF_8));
+        return FormatFixture.readEvents(cluster.getClients(), partition);
     }
 }
