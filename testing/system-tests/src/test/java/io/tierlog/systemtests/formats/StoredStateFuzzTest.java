@@ -44,7 +44,7 @@ class StoredStateFuzzTest {
     private final UnpooledByteBufAllocator allocator = new UnpooledByteBufAllocator(false);
     private final BlockCodec codec = new BlockCodec(allocator);
 
-    /** The unchanged inputs by decoder name; a name includes the format version. */
+    /** One decoder for each input, by the name and version of its format. */
     private final Map<String, List<FuzzRunner.MutationDecoder>> inputsByName = new TreeMap<>();
 
     @TempDir
