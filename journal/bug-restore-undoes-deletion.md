@@ -10,3 +10,4 @@
   `KAFKA_STORAGE_ERROR`. The controller protocol has a new request.
 - **What remains.** A deletion that got an error, or of a topic without the setting, is still undone if no snapshot has it. If every disk is lost too, nothing that survives differs from a history without the deletion.
   With surviving disks, the brokers could supply the offset; that was not built. `IncompleteBucketIssuesTest.servesNoRecordThatWasDeletedDuringAStoreOutage` is expected to fail.
+  The deletion of a whole topic does not wait yet. The same wait was written for it, but there was no time to test it, so it is not included.
