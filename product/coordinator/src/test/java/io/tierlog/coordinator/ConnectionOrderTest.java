@@ -4,6 +4,7 @@ import static io.tierlog.simulatedio.ExpectedFailures.assertPromise;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tierlog.coordinator.membership.RequestOrigin;
+import io.tierlog.coordinator.participant.ProducerIdentity;
 import io.tierlog.coordinator.state.CommitSender;
 import io.tierlog.simulatedio.ExpectedFailure;
 import java.time.Duration;
@@ -85,9 +86,8 @@ class ConnectionOrderTest {
 
     @Test
     void refusesEveryEndOnConnectionThatPrecedesLoad() {
-        FakeProducer producer = new FakeProducer(broker, "writer").stageOffset("billing", 5);
+        FakeProducer producer = beginSecondTransaction();
         broker.failOver();
-        producer.usesKip890 = false;
         broker.fixedConnectionNanos = oldConnectionNanos;
 
         for (int attempt = 0; attempt < 2; attempt++) {
@@ -98,6 +98,89 @@ class ConnectionOrderTest {
         producer.endTransaction(true);
         broker.runFor(1000);
         assertThat(broker.await(broker.fetchOffset("billing"))).isEqualTo(5);
+    }
+
+    /** KafkaJS sends EndTxn on its existing connection to the new coordinator, and does not repeat it. */
+    @Test
+    void commitsFirstTransactionOnConnectionThatPrecedesLoad() {
+        broker.runFor(1);
+        long currentConnectionNanos = broker.openConnection();
+        FakeProducer producer =
+                createProducerWithoutKip890().addOffsetsPartition().stageOffset("billing", 5);
+        broker.failOver();
+        broker.fixedConnectionNanos = currentConnectionNanos;
+
+        producer.endTransaction(true);
+        broker.runFor(1000);
+        assertThat(broker.await(broker.fetchOffset("billing"))).isEqualTo(5);
+
+        producer.addOffsetsPartition();
+        broker.fixedConnectionNanos = oldConnectionNanos;
+        assertThat(broker.awaitRefusal(producer.sendEnd(true))).isEqualTo(Errors.NETWORK_EXCEPTION);
+    }
+
+    @Test
+    void refusesInitializationOnConnectionThatPrecedesLoadDuringFirstTransaction() {
+        FakeProducer producer = createProducerWithoutKip890().addOffsetsPartition();
+        broker.failOver();
+        broker.fixedConnectionNanos = oldConnectionNanos;
+        producer.addOffsetsPartition();
+
+        assertThat(broker.awaitRefusal(producer.sendInit(ProducerIdentity.NONE)))
+                .isEqualTo(Errors.CONCURRENT_TRANSACTIONS);
+    }
+
+    @Test
+    @ExpectedFailure("A new coordinator cannot distinguish a current EndTxn on an older connection from a delayed one")
+    void commitsSecondTransactionOnConnectionThatPrecedesLoad() {
+        FakeProducer producer = beginSecondTransaction();
+        broker.failOver();
+        broker.fixedConnectionNanos = oldConnectionNanos;
+
+        assertAcceptance(producer.sendEnd(true));
+    }
+
+    @Test
+    @ExpectedFailure(
+            "A new coordinator cannot distinguish a current TxnOffsetCommit on an older connection from a delayed one")
+    void stagesOffsetOnConnectionThatPrecedesLoad() {
+        FakeProducer producer = beginSecondTransaction();
+        broker.failOver();
+        producer.addOffsetsPartition();
+        broker.fixedConnectionNanos = oldConnectionNanos;
+
+        assertAcceptance(producer.sendOffset("billing", 0, 6));
+    }
+
+    /** The AdminClient and the consumers of librdkafka have one default client id, and the former does not repeat a request. */
+    @Test
+    @ExpectedFailure(
+            "A reset on an older connection is refused after a commit of another client with the same client id")
+    void resetsOffsetOfNewerClientWithEqualClientId() {
+        broker.runFor(1);
+        broker.await(broker.commitOffset("billing", 7));
+        broker.fixedConnectionNanos = oldConnectionNanos;
+
+        assertAcceptance(broker.commitOffset("billing", 0));
+    }
+
+    private void assertAcceptance(CompletableFuture<?> response) {
+        broker.runFor(1000);
+        assertThat(response).isDone();
+        assertPromise(() -> assertThat(response).isCompleted());
+    }
+
+    private FakeProducer createProducerWithoutKip890() {
+        FakeProducer producer = new FakeProducer(broker, "writer");
+        producer.usesKip890 = false;
+        return producer;
+    }
+
+    private FakeProducer beginSecondTransaction() {
+        FakeProducer producer = createProducerWithoutKip890();
+        producer.addOffsetsPartition().stageOffset("billing", 4).endTransaction(true);
+        broker.runFor(1000);
+        return producer.addOffsetsPartition().stageOffset("billing", 5);
     }
 
     @Test

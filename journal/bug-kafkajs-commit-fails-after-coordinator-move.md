@@ -1,0 +1,28 @@
+# A KafkaJS transaction could not commit after its coordinator had moved
+
+**Found by** an independent tester (a model) of the clients. **Fixed only for the first transaction of a producer epoch.**
+
+**How it showed.** Twelve transactions were open while a broker stopped gracefully. Ten seconds later, five commits failed with "Closed connection".
+
+**Cause.** The [fix for a delayed EndTxn](bug-delayed-end-txn.md) closes every connection that precedes the coordinator's load. KafkaJS sends EndTxn on the connection that it has for Produce, and never repeats it.
+
+**Fix.** The first transaction of an epoch has no predecessor whose requests could be mistaken for its own, so the new coordinator accepts its requests on any connection, and orders the later ones from there.
+InitProducerId has no epoch, and keeps its retriable error. After a lost tail the transaction's number is unreliable, so the exception does not apply.
+
+**Tests.** `ConnectionOrderTest.commitsFirstTransactionOnConnectionThatPrecedesLoad` failed before the fix. `refusesEveryEndOnConnectionThatPrecedesLoad` used a first transaction,
+for which no delayed EndTxn of an earlier one can exist. It now uses a second one, with the same assertions.
+
+**Cost.** Eight bytes for each transactional id.
+
+**Remains.** Every later transaction fails as before, which is the usual case for a long-lived producer. So does the first `sendOffsets` on a connection that precedes the load of the group's coordinator.
+`commitsSecondTransactionOnConnectionThatPrecedesLoad` and `stagesOffsetOnConnectionThatPrecedesLoad` are expected to fail.
+A current request and the delayed one of the previous transaction have the same bytes, and can arrive on the same connection at the same time. Accepting the delayed one commits part of a transaction, or aborted offsets.
+These options were examined in the code of the broker and of KafkaJS 2.2.4, and none was built:
+
+| Option | Why not |
+|---|---|
+| A retriable error | KafkaJS repeats EndTxn after no error. For TxnOffsetCommit, [the next pipelined request would pass for the retry](bug-pipelined-request-passes-for-retry.md) |
+| Probe the socket, as for [administrative changes](bug-delayed-administrative-change.md) | A proxy acknowledges the probe for a client that has closed its connection, and KafkaJS keeps its connection after a timeout |
+| Exempt KafkaJS, which cannot begin another transaction after a failed EndTxn | It sends no software name, and its request versions do not identify it |
+| Exempt a broker that has not been the coordinator before | A stale FindCoordinator response or a client's cache can name it, also after its restart |
+| Close the older connections at the load, before the client uses them | This keeps the guard intact, and may be worth building. But it interrupts unrelated requests, and still races with the commit |
