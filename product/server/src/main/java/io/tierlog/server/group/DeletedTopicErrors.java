@@ -18,7 +18,9 @@ final class DeletedTopicErrors {
     /** Changes {@code group} only if it has a partition without an error, so the repeated request gets the error with a backoff. */
     static OffsetFetchResponseGroup allowPartialRetry(
             RequestContext context, MetadataImage image, OffsetFetchResponseGroup group) {
-        if (context.connection().getSession().isLibrdkafka()
+        // A request that a reader has forwarded has no client connection, so its client software is unknown.
+        if (context.clientConnection() != null
+                && context.connection().getSession().isLibrdkafka()
                 && context.getVersion() >= FIRST_PARTIAL_RETRY_VERSION
                 && group.topics().stream()
                         .flatMap(topic -> topic.partitions().stream())
