@@ -162,7 +162,6 @@ public final class BucketJobs {
         return switch (request) {
             case ControllerRequest.Attributed<?> attributed -> prepareRequest(attributed.request());
             case ControllerRequest.ConfirmSnapshot _ -> publisher.awaitRequiredChanges();
-            case ControllerRequest.ConfirmDeletions _ -> publisher.awaitAllChanges();
             case ControllerRequest.DescribeCopies describe -> searchBucket(describe.partitionId());
             case ControllerRequest.RecoverPartition recover -> searchBucket(recover.partitionId());
             default -> null;

@@ -139,22 +139,12 @@ final class SnapshotPublisher {
 
     /** Completes once the changes so far that a restore needs are published, and fails if a snapshot fails before. */
     CompletableFuture<Void> awaitRequiredChanges() {
-        return awaitPublication(requiredIndex);
-    }
-
-    /** Like {@link #awaitRequiredChanges}, but for the changes of every priority. No other caller waits for them. */
-    CompletableFuture<Void> awaitAllChanges() {
-        raisePriority(Priority.IMMEDIATE);
-        return awaitPublication(host.getImage().position().index());
-    }
-
-    private CompletableFuture<Void> awaitPublication(long index) {
-        if (getPublishedIndex() >= index) {
+        if (getPublishedIndex() >= requiredIndex) {
             return CompletableFuture.allOf();
         }
         return failure != null
                 ? CompletableFuture.failedFuture(new IOException(failure))
-                : waitersByIndex.computeIfAbsent(index, _ -> new CompletableFuture<>());
+                : waitersByIndex.computeIfAbsent(requiredIndex, _ -> new CompletableFuture<>());
     }
 
     /** Publishes the metadata again, because a snapshot that was read back has {@code damage} now. */

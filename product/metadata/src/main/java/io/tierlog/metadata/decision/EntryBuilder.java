@@ -275,9 +275,7 @@ public final class EntryBuilder {
             case ControllerRequest.DiscardTail discard -> {
                 return new DiscardDecisions(entry, elections).discardTail(discard);
             }
-            case ControllerRequest.ReadBarrier _,
-                    ControllerRequest.ConfirmSnapshot _,
-                    ControllerRequest.ConfirmDeletions _ -> {}
+            case ControllerRequest.ReadBarrier _, ControllerRequest.ConfirmSnapshot _ -> {}
             case ControllerRequest.DescribeCopies describe -> {
                 return recovery.describeCopies(describe.partitionId());
             }

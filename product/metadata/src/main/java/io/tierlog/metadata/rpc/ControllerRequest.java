@@ -235,9 +235,6 @@ public sealed interface ControllerRequest<R> {
     /** Changes nothing. It succeeds once the snapshots in the bucket have every change that a restore needs. */
     record ConfirmSnapshot() implements ControllerRequest<Done> {}
 
-    /** Like {@link ConfirmSnapshot}, but also for the log start offsets, which otherwise reach the bucket at a lower rate. */
-    record ConfirmDeletions() implements ControllerRequest<Done> {}
-
     /**
      * {@link AdvanceLogStart} for retention, to a segment boundary. The leader's metadata may be late, so the request is
      * rejected unless the controller's settings, time and chain allow the removal too.

@@ -6,10 +6,8 @@ import io.tierlog.common.LogPosition;
 import io.tierlog.common.PartitionId;
 import io.tierlog.common.RequestException;
 import io.tierlog.metadata.MetadataImage;
-import io.tierlog.metadata.Topic;
 import io.tierlog.metadata.rpc.ChangeOrigin;
 import io.tierlog.server.api.ApiHandler;
-import io.tierlog.server.api.DurableChanges;
 import io.tierlog.server.api.ImageQueries;
 import io.tierlog.server.api.RequestContext;
 import io.tierlog.server.api.ResponseCollector;
@@ -73,27 +71,6 @@ public final class DeleteRecordsHandler implements ApiHandler<DeleteRecordsReque
         }
         KeyedEntries.addNamedEntries(
                 response.topics(), topicResults, DeleteRecordsTopicResult::name, DeleteRecordsTopicResult::setName);
-        return collector.completeWith(response).thenCompose(_ -> awaitDurability(image, response));
-    }
-
-    /** With {@code remote.ack.enable}, a deletion is acknowledged only when a restore would have it. One wait serves all partitions. */
-    private CompletableFuture<DeleteRecordsResponseData> awaitDurability(
-            MetadataImage image, DeleteRecordsResponseData response) {
-        List<DeleteRecordsPartitionResult> waitingResults = response.topics().stream()
-                .filter(result -> {
-                    Topic topic = image.getTopic(result.name());
-                    return topic != null && topic.config().remoteAckEnabled();
-                })
-                .flatMap(result -> result.partitions().stream())
-                .filter(result -> result.errorCode() == Errors.NONE.code())
-                .toList();
-        ResponseCollector collector = new ResponseCollector(metadata.getEventLoop());
-        if (!waitingResults.isEmpty()) {
-            collector.addOperation(
-                    () -> DurableChanges.awaitDeletions(metadata),
-                    (code, _) -> waitingResults.forEach(
-                            result -> result.setErrorCode(code).setLowWatermark(-1)));
-        }
         return collector.completeWith(response);
     }
 

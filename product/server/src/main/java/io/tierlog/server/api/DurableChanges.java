@@ -6,7 +6,7 @@ import io.tierlog.metadata.rpc.ControllerRequest;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.common.protocol.Errors;
 
-/** Delays the acknowledgement of a committed change that protects or deletes records, or removes access, until a restore would have it. */
+/** Delays the acknowledgement of a committed change that protects records or removes access, until a restore would have it. */
 public final class DurableChanges {
     /** Large snapshots can take longer than one call of the controller. All calls end within a client's default request timeout. */
     private static final int MAX_CALL_COUNT = 3;
@@ -15,22 +15,16 @@ public final class DurableChanges {
 
     /** Completes once the snapshots in the bucket have every committed change, and otherwise fails with KAFKA_STORAGE_ERROR. */
     public static CompletableFuture<ControllerRequest.Done> awaitSnapshot(ShardMetadata metadata) {
-        return awaitSnapshot(metadata, new ControllerRequest.ConfirmSnapshot(), MAX_CALL_COUNT);
+        return awaitSnapshot(metadata, MAX_CALL_COUNT);
     }
 
-    /** Like {@link #awaitSnapshot(ShardMetadata)}, but also for the log start offsets. */
-    public static CompletableFuture<ControllerRequest.Done> awaitDeletions(ShardMetadata metadata) {
-        return awaitSnapshot(metadata, new ControllerRequest.ConfirmDeletions(), MAX_CALL_COUNT);
-    }
-
-    private static CompletableFuture<ControllerRequest.Done> awaitSnapshot(
-            ShardMetadata metadata, ControllerRequest<ControllerRequest.Done> request, int callCount) {
-        return metadata.callController(request).exceptionallyCompose(failure -> {
+    private static CompletableFuture<ControllerRequest.Done> awaitSnapshot(ShardMetadata metadata, int callCount) {
+        return metadata.callController(new ControllerRequest.ConfirmSnapshot()).exceptionallyCompose(failure -> {
             Throwable cause = Futures.unwrapCause(failure);
             if (callCount > 1
                     && cause instanceof RequestException refusal
                     && refusal.getError() == Errors.REQUEST_TIMED_OUT) {
-                return awaitSnapshot(metadata, request, callCount - 1);
+                return awaitSnapshot(metadata, callCount - 1);
             }
             throw new RequestException(
                     Errors.KAFKA_STORAGE_ERROR,

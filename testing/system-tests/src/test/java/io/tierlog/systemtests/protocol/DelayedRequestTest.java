@@ -143,9 +143,9 @@ class DelayedRequestTest {
             var init =
                     new InitProducerIdRequestData().setTransactionalId("writer").setTransactionTimeoutMs(600_000);
             InitProducerIdResponseData producer = current.call(init, 4);
-            beginTransaction(current, producer, 10);
+            beginTransaction(current, producer, 10, false);
             assertThat(endTransaction(current, "writer", producer, false)).isEqualTo(Errors.NONE);
-            beginTransaction(current, producer, 20);
+            beginTransaction(current, producer, 20, true);
 
             // A closed connection also drops the requests that its client has pipelined.
             assertThatThrownBy(() -> stageOffset(delayedOffset, producer, 10)).isInstanceOf(EOFException.class);
@@ -354,7 +354,7 @@ class DelayedRequestTest {
                 connection.<OffsetDeleteResponseData>call(request, 0).errorCode());
     }
 
-    private static void beginTransaction(RawConnection connection, InitProducerIdResponseData producer, long offset)
+    private static void beginTransaction(RawConnection connection, InitProducerIdResponseData producer, long offset, boolean followsAbort)
             throws Exception {
         var request = new AddOffsetsToTxnRequestData()
                 .setTransactionalId("writer")
@@ -364,6 +364,9 @@ class DelayedRequestTest {
         Conditions.waitUntil(
                 "the transaction begins",
                 () -> connection.<AddOffsetsToTxnResponseData>call(request, 3).errorCode() == 0);
+        if (followsAbort) {
+            assertThat(stageOffset(connection, producer, offset)).isEqualTo(Errors.UNKNOWN_TOPIC_OR_PARTITION);
+        }
         assertThat(stageOffset(connection, producer, offset)).isEqualTo(Errors.NONE);
     }
 

@@ -1,5 +1,7 @@
 package io.tierlog.systemtests.recovery;
 
+import io.tierlog.simulatedio.ExpectedFailure;
+import static io.tierlog.simulatedio.ExpectedFailures.assertPromise;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -21,7 +23,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
-/** With {@code remote.ack.enable}, DeleteRecords is acknowledged only when a restore would have it. */
+/** DeleteRecords and the metadata snapshots in the bucket. */
 class DurableDeletionTest {
     private static final TopicPartition PARTITION = new TopicPartition("events", 0);
     private static final int DELETED_COUNT = 60;
@@ -38,8 +40,9 @@ class DurableDeletionTest {
     }
 
     @Test
+    @ExpectedFailure(value = "DeleteRecords is acknowledged before a snapshot has it", timingDependent = true)
     void restoresAnAcknowledgedDeletion() throws Exception {
-        deleteRecords(Duration.ofSeconds(60));
+        deleteRecords();
 
         cluster.killNodes(NodeName.nameController(1));
         cluster.killNodes(NodeName.nameBroker(1));
@@ -47,26 +50,25 @@ class DurableDeletionTest {
         RecoveryData.restoreCluster(cluster).requireSuccess();
         cluster.startNodes();
 
+        long earliestOffset = fetchEarliestOffset();
+        assertPromise(() -> assertThat(earliestOffset).isEqualTo(DELETED_COUNT));
+    }
+
+    /** After a retriable error, a client repeats a deletion up to the high watermark, and so also deletes later records. */
+    @Test
+    void acknowledgesADeletionDuringAStoreOutage() throws Exception {
+        cluster.getStoreFaults().setRules(FaultRule.injectFault(Fault.SERVER_ERROR));
+
+        deleteRecords();
+
         assertThat(fetchEarliestOffset()).isEqualTo(DELETED_COUNT);
     }
 
-    @Test
-    void appliesButDoesNotAcknowledgeADeletionDuringAStoreOutage() throws Exception {
-        cluster.getStoreFaults().setRules(FaultRule.injectFault(Fault.SERVER_ERROR));
-
-        assertThatThrownBy(() -> deleteRecords(Duration.ofSeconds(10))).hasCauseInstanceOf(RetriableException.class);
-
-        Conditions.waitUntil("the deletion is in force", () -> fetchEarliestOffset() == DELETED_COUNT);
-        cluster.getStoreFaults().setRules();
-        deleteRecords(Duration.ofSeconds(60));
-    }
-
-    private void deleteRecords(Duration timeout) throws Exception {
+    private void deleteRecords() throws Exception {
         cluster.getClients()
                 .getAdmin()
                 .deleteRecords(
-                        Map.of(PARTITION, RecordsToDelete.beforeOffset(DELETED_COUNT)),
-                        new DeleteRecordsOptions().timeoutMs((int) timeout.toMillis()))
+                        Map.of(PARTITION, RecordsToDelete.beforeOffset(DELETED_COUNT)))
                 .all()
                 .get();
     }
