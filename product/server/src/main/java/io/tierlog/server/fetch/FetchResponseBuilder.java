@@ -1,6 +1,5 @@
 package io.tierlog.server.fetch;
 
-import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.tierlog.broker.fetch.ReadSession;
 import io.tierlog.common.LogPosition;
@@ -23,7 +22,6 @@ final class FetchResponseBuilder {
     static final short FIRST_TOPIC_ID_VERSION = 13;
     private static final short FIRST_LEADER_HINT_VERSION = 16;
     private static final short FIRST_STORAGE_ERROR_VERSION = 6;
-    private static final short LAST_KAFKAJS_VERSION = 11;
 
     record TopicKey(String name, Uuid topicId) {}
 
@@ -51,10 +49,7 @@ final class FetchResponseBuilder {
 
     /** Adds a result and takes over its records. */
     void addRead(TopicKey sessionTopic, ReadSession.PartitionRead read, MetadataImage image) {
-        ByteBuf records = readCommitted && version <= LAST_KAFKAJS_VERSION
-                ? AbortedRecordRemoval.replaceAbortedBatches(read.abortedTransactions(), read.records())
-                : read.records();
-        recordBytes += records.readableBytes();
+        recordBytes += read.records().readableBytes();
         TopicKey topic = version >= FIRST_TOPIC_ID_VERSION
                 ? new TopicKey("", sessionTopic.topicId())
                 : new TopicKey(sessionTopic.name(), Uuid.ZERO_UUID);
@@ -63,9 +58,9 @@ final class FetchResponseBuilder {
                 .setLastStableOffset(read.lastStableOffset())
                 .setLogStartOffset(read.logStartOffset())
                 .setPreferredReadReplica(read.preferredReplicaId())
-                .setRecords(new BufferRecords(records));
+                .setRecords(new BufferRecords(read.records()));
         for (AbortedTransaction aborted :
-                AbortedTransactionOrder.sortByFirstBatch(read.abortedTransactions(), records)) {
+                AbortedTransactionOrder.sortByFirstBatch(read.abortedTransactions(), read.records())) {
             partition
                     .abortedTransactions()
                     .add(new FetchResponseData.AbortedTransaction()

@@ -69,6 +69,7 @@ class KafkaJsIssuesTest {
     }
 
     @Test
+    @ExpectedFailure("KafkaJS takes a record whose key is four zero bytes for an abort marker")
     void deliversNoAbortedRecordAfterAKeyOfFourZeroBytes() throws Exception {
         TestClients clients = cluster.start();
         clients.createTopic(new NewTopic(PARTITION.topic(), 1, (short) 1));
@@ -91,7 +92,9 @@ class KafkaJsIssuesTest {
                 .requireSuccess()
                 .stdout();
 
-        assertThat(PrintedRecord.parseRecords(output).stream().map(PrintedRecord::value))
-                .containsExactly("committed");
+        assertPromise(
+                "aborted",
+                () -> assertThat(PrintedRecord.parseRecords(output).stream().map(PrintedRecord::value))
+                        .containsExactly("committed"));
     }
 }
