@@ -13,4 +13,4 @@ take the wrong one at the first record.
 
 **Cost.** One pass over the batch headers of a response that has aborted transactions.
 
-**What remains.** KafkaJS takes any record whose key is four zero bytes for an abort marker, and delivers it and the rest of its transaction. That test precedes its use of the list, so no list can prevent it.
+**What remains.** KafkaJS takes any record whose key is four zero bytes for an abort marker, and delivers it and the rest of its transaction. That test precedes its use of the list, so no list can prevent it; [another attempt](bug-kafkajs-zero-key.md) failed.

@@ -354,7 +354,8 @@ class DelayedRequestTest {
                 connection.<OffsetDeleteResponseData>call(request, 0).errorCode());
     }
 
-    private static void beginTransaction(RawConnection connection, InitProducerIdResponseData producer, long offset, boolean followsAbort)
+    private static void beginTransaction(
+            RawConnection connection, InitProducerIdResponseData producer, long offset, boolean followsAbort)
             throws Exception {
         var request = new AddOffsetsToTxnRequestData()
                 .setTransactionalId("writer")

@@ -1,24 +1,19 @@
 package io.tierlog.systemtests.recovery;
 
-import io.tierlog.simulatedio.ExpectedFailure;
 import static io.tierlog.simulatedio.ExpectedFailures.assertPromise;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tierlog.cli.cluster.NodeName;
 import io.tierlog.localstore.proxy.Fault;
 import io.tierlog.localstore.proxy.FaultRule;
-import io.tierlog.systemtests.harness.Conditions;
+import io.tierlog.simulatedio.ExpectedFailure;
 import io.tierlog.systemtests.harness.TestClients;
 import io.tierlog.systemtests.harness.TestCluster;
-import java.time.Duration;
 import java.util.Map;
-import org.apache.kafka.clients.admin.DeleteRecordsOptions;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.errors.RetriableException;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -67,8 +62,7 @@ class DurableDeletionTest {
     private void deleteRecords() throws Exception {
         cluster.getClients()
                 .getAdmin()
-                .deleteRecords(
-                        Map.of(PARTITION, RecordsToDelete.beforeOffset(DELETED_COUNT)))
+                .deleteRecords(Map.of(PARTITION, RecordsToDelete.beforeOffset(DELETED_COUNT)))
                 .all()
                 .get();
     }
