@@ -10,6 +10,8 @@
 | Sizes and hedges by the rate | 5,126 stored, in 63 s | 729 acknowledged after 121 s |
 | Also the age of the waits | 3,200 stored, in 31 to 37 s, in four runs | All acknowledged and 3,595 stored, in 197 s |
 
+The final version stored 3,200 in 36 s in two more runs at 10 MB/s. In a third, which shared its three CPUs with another loaded cluster, the leader changed twice, and the retries made it 4,869; the cause of those changes was not examined.
+
 **Causes.**
 - A tail object was hedged below 20 MB/s, and an attempt cannot be cancelled. So each shared a slow store with its own copies, and below 500 kB/s with ever more of them.
 - A backlog that has left the tail cache is left to the segment uploads. The tail uploader is then idle, so neither the limit of waiting bytes nor the refusal after an expired backlog applied, and every retry was appended.

@@ -1,10 +1,12 @@
 package io.tierlog.systemtests.scenarios;
 
+import static io.tierlog.simulatedio.ExpectedFailures.assertPromise;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tierlog.localstore.proxy.Fault;
 import io.tierlog.localstore.proxy.FaultRule;
 import io.tierlog.objectstore.ObjectStore.ObjectSummary;
+import io.tierlog.simulatedio.ExpectedFailure;
 import io.tierlog.systemtests.harness.Conditions;
 import java.time.Duration;
 import java.util.Base64;
@@ -28,7 +30,19 @@ class SlowStoreTest extends ScenarioFixture {
     }
 
     @Test
-    void uploadsTheBacklogWithAtMostTwoTransfersOfEachSegment() throws Exception {
+    @ExpectedFailure(value = "Concurrent uploads share the rate equally, so most end together", timingDependent = true)
+    void commitsAThirdOfTheBacklogWhileTheStoreTakesHalfOfIt() throws Exception {
+        startSlowUploads();
+
+        Thread.sleep(TRANSFER_DURATION.dividedBy(2));
+
+        var partitions = view.describeTopic(TOPIC).partitions();
+        assertPromise(() -> assertThat(partitions)
+                .filteredOn(partition -> partition.remoteEndOffset() == 1)
+                .hasSizeGreaterThanOrEqualTo(PARTITION_COUNT / 3));
+    }
+
+    private void startSlowUploads() throws Exception {
         Random random = new Random(1);
         List<TopicPartition> partitions = startWithTopic(PARTITION_COUNT, Map.of("segment.bytes", "8388608"));
         for (TopicPartition partition : partitions) {
@@ -40,6 +54,11 @@ class SlowStoreTest extends ScenarioFixture {
                 FaultRule.limitUploads(PARTITION_COUNT * RANDOM_BYTES_PER_PARTITION / TRANSFER_DURATION.toSeconds())));
         setTopicSetting(TOPIC, "segment.ms", 1000);
         bucket.waitForFaults(Fault.BANDWIDTH_LIMIT, 1);
+    }
+
+    @Test
+    void uploadsTheBacklogWithAtMostTwoTransfersOfEachSegment() throws Exception {
+        startSlowUploads();
 
         Conditions.waitUntil(
                 "every partition is uploaded",
