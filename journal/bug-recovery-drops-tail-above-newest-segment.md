@@ -11,3 +11,4 @@
 - **Test.** Both tests of `LostNewestSegmentTest` fail without the fix. `SimulatedTailTest.replaysTheTailObjectsAboveAHoleInTheSegments` removes tail objects that their stream now still lists, so its operator adds `--skip-unreadable`; it expects the same gaps.
 - **Cost.** One entry in each tail object for each partition that has become idle in the last two minutes.
 - **What remains.** After two minutes without a snapshot, the segment's own records are lost with it, even if their tail objects exist. A recovery does not read the footer again; a second `restore` does.
+- **Expected to fail.** `LostNewestSegmentTest.replaysTheRecordsOfTheSegmentAfterALongSnapshotOutage`.

@@ -9,4 +9,4 @@
   that were written after the deletion were lost. That is worse than deleted records that return. `DurableDeletionTest.acknowledgesADeletionDuringAStoreOutage` guards against it.
 - **What remains.** A deletion of records or of a topic is undone if no snapshot has it. If every disk is lost in a store outage, nothing that survives differs from a history without the deletion.
   With surviving disks, the brokers could supply the offset; that was not built.
-- **Expected to fail.** `DurableDeletionTest.restoresAnAcknowledgedDeletion` and `IncompleteBucketIssuesTest.servesNoRecordThatWasDeletedDuringAStoreOutage`.
+- **Expected to fail.** `DurableDeletionTest.restoresAnAcknowledgedDeletion` and `IncompleteBucketIssuesTest.servesNoRecordThatWasDeletedDuringAStoreOutage`; for a topic, `revivesNoTopicThatWasDeletedDuringAStoreOutage`.

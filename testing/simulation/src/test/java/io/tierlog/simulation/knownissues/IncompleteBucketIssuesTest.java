@@ -23,6 +23,20 @@ class IncompleteBucketIssuesTest extends KnownIssueFixture {
     private static final int SAVED_BATCH_COUNT = 256;
 
     @Test
+    @ExpectedFailure("The deletion of a topic is acknowledged before a snapshot has it, so a restore undoes it")
+    void revivesNoTopicThatWasDeletedDuringAStoreOutage() {
+        PartitionId orders = createTopic("orders", FIRST_BROKERS, REMOTE_ACK);
+        produceValue(orders, "deleted");
+        store.setOutage(true);
+        sendToController(new ControllerRequest.DeleteTopic(orders.topicId()));
+        eraseBrokers(ALL_BROKERS);
+        restoreControllers();
+        recoverPartitions();
+
+        assertPromise(() -> assertThat(cluster.getImage().getTopic("orders")).isNull());
+    }
+
+    @Test
     @ExpectedFailure("A restore undoes a revocation that took effect during a store outage")
     void keepsARevocationFromAStoreOutage() {
         var binding = new AclEntry(

@@ -1,11 +1,13 @@
 package io.tierlog.simulation.knownissues;
 
+import static io.tierlog.simulatedio.ExpectedFailures.assertPromise;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tierlog.common.OffsetRange;
 import io.tierlog.common.PartitionId;
 import io.tierlog.metadata.rpc.ControllerRequest;
 import io.tierlog.objectformat.ObjectKeys;
+import io.tierlog.simulatedio.ExpectedFailure;
 import io.tierlog.simulatedio.StoreCall;
 import java.util.List;
 import java.util.Map;
@@ -41,6 +43,26 @@ class LostNewestSegmentTest extends KnownIssueFixture {
         assertThat(getState(orders).hasWritableLeader()).isTrue();
         assertThat(FIRST_BROKERS.stream().flatMap(brokerId -> getNode(brokerId).getDisk().listFiles().stream()))
                 .anyMatch(file -> file.toString().contains("retained/" + orders.topicId()));
+    }
+
+    @Test
+    @ExpectedFailure("After two minutes without a snapshot, a stream no longer lists the records of a lost segment")
+    void replaysTheRecordsOfTheSegmentAfterALongSnapshotOutage() {
+        PartitionId orders = loseSegmentAndDisks(130);
+        startBrokers(ALL_BROKERS);
+        runForSeconds(15);
+        sendToController(new ControllerRequest.RecoverPartition(orders));
+        runForSeconds(15);
+        if (!getState(orders).hasWritableLeader()) {
+            sendToController(new ControllerRequest.RecoverPartition(
+                    orders, List.of(), /* provenOnly= */ false, /* keepUnproven= */ false, /* skipUnreadable= */ true));
+        }
+        produceValue(orders, "later");
+
+        Map<Long, String> values = consumeValues(orders);
+
+        assertThat(values).containsValue("later");
+        assertPromise(() -> assertThat(values).containsValues("first", "second"));
     }
 
     /** After the segment's upload, snapshots keep failing for {@code delaySeconds} before the next record. */
