@@ -19,6 +19,7 @@ final class UploadRate {
     private final long maxObjectBytes;
     private long objectBytes;
     private double nanosPerByte;
+    private double previousSampleNanosPerByte = Double.POSITIVE_INFINITY;
 
     UploadRate(long maxObjectBytes) {
         this.maxObjectBytes = maxObjectBytes;
@@ -29,7 +30,11 @@ final class UploadRate {
     void recordUpload(int sizeBytes, long durationNanos) {
         double sampleNanosPerByte = (double) Math.max(1, durationNanos) / sizeBytes;
         boolean isSample = sizeBytes >= MIN_SAMPLE_BYTES;
-        nanosPerByte = isSample ? sampleNanosPerByte : Math.min(nanosPerByte, sampleNanosPerByte);
+        // One slow object may have met a high latency, which the next and larger one does not multiply.
+        nanosPerByte = Math.min(isSample ? previousSampleNanosPerByte : nanosPerByte, sampleNanosPerByte);
+        if (isSample) {
+            previousSampleNanosPerByte = sampleNanosPerByte;
+        }
         long targetBytes = isSample ? (long) (TARGET_DURATION_NANOS / sampleNanosPerByte) : 0;
         objectBytes = Math.min(Math.max(MIN_OBJECT_BYTES, targetBytes), maxObjectBytes);
     }

@@ -3,11 +3,24 @@ package io.tierlog.tiering.tail;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class UploadRateTest {
     private static final long NANOS_PER_BYTE = 2_000;
+
+    @Test
+    void delaysHedgesOnlyAfterTwoSlowObjects() {
+        UploadRate rate = new UploadRate(64 << 20);
+        rate.recordUpload(100_000, Duration.ofMillis(30).toNanos());
+
+        rate.recordUpload(100_000, Duration.ofSeconds(3).toNanos());
+        assertThat(Duration.ofNanos(rate.computeTransferNanos(500_000))).hasMillis(300);
+
+        rate.recordUpload(500_000, Duration.ofSeconds(3).toNanos());
+        assertThat(Duration.ofNanos(rate.computeTransferNanos(500_000))).hasSeconds(6);
+    }
 
     @ParameterizedTest
     @ValueSource(ints = {1_000, 60_000, 70_000, 200_000, 4_000_000})
