@@ -3,7 +3,7 @@
 - **Found by** an independent tester (a model) of clients and connectors.
 - **How it showed.** Java and librdkafka consumers of a reader were at offset 100 when the topic was deleted and created again. They delivered 50 of its 150 records, without an error.
 - **Cause.** A reader let every position above its uploaded records wait, since the brokers may have that offset.
-- **Fix.** For a position that is also above the committed offset in the metadata, `ReaderPositionCheck` requests the leader's latest offset, and a higher position is out of range. Such a fetch keeps no session, so the check is repeated until it has a result.
+- **Fix.** For a position that is also above the committed offset in the metadata, `ReaderPositionCheck` requests the leader's [log end offset](bug-reader-refuses-uncommitted-position.md), and a higher position is out of range. Such a fetch keeps no session, so the check is repeated until it has a result.
   The first version made the leader upload its open segment, which `servesOnlyUploadedRecordsAndLetsLaterPositionsWait` showed.
 - **Rejected.** Deciding by the metadata alone: its committed offset is only a lower bound, and a wrong `OFFSET_OUT_OF_RANGE` also makes consumers skip records.
 - **Tests.** `ReaderTest.deliversTheFirstRecordsOfARecreatedTopicToAnOpenConsumer` and `validatesAPositionWhenItsPartitionHasALeaderAgain` failed without the check. The tester's script now delivers all 150 records.

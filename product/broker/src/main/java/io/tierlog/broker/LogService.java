@@ -95,6 +95,9 @@ public interface LogService extends ReadService {
      */
     CompletableFuture<Void> flushPartition(PartitionId partitionId, boolean stopWrites, int timeoutMs);
 
+    /** Returns the end offset of the leader's log, including the records that are not committed. */
+    CompletableFuture<Long> getEndOffset(PartitionId partitionId);
+
     /** Starts or schedules the upload of the committed records, if this broker is the writable leader. */
     void requestUpload(PartitionId partitionId);
 

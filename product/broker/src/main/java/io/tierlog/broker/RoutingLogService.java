@@ -225,6 +225,16 @@ final class RoutingLogService implements LogService {
     }
 
     @Override
+    public CompletableFuture<Long> getEndOffset(PartitionId partitionId) {
+        Shard owner = getOwner(partitionId);
+        return owner.callOnShard(() -> {
+            var partition = owner.getReplica(partitionId).getServedPartition();
+            partition.checkLeader(-1);
+            return CompletableFuture.completedFuture(partition.getRecords().getEndOffset());
+        });
+    }
+
+    @Override
     public void requestUpload(PartitionId partitionId) {
         Shard owner = getOwner(partitionId);
         // A refusal needs no handling, because the end of a leader epoch closes the segment too.

@@ -13,6 +13,7 @@ import io.tierlog.systemtests.harness.Programs;
 import io.tierlog.systemtests.harness.TestClients;
 import io.tierlog.systemtests.harness.TestCluster;
 import io.tierlog.systemtests.operations.Monitoring;
+import io.tierlog.systemtests.protocol.RawConnection;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
@@ -33,6 +34,9 @@ import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.PolicyViolationException;
+import org.apache.kafka.common.message.FetchRequestData;
+import org.apache.kafka.common.message.FetchResponseData;
+import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.MetadataRequest;
 import org.apache.kafka.common.requests.MetadataResponse;
 import org.junit.jupiter.api.BeforeAll;
@@ -69,6 +73,34 @@ class ReaderTest {
             assertThat(consumer.poll(Duration.ofSeconds(1))).isEmpty();
             clients.flushTopic(partition.topic());
             assertThat(pollValues(consumer, 1)).containsExactly("fourth");
+        }
+    }
+
+    /** Such a position is often above the high watermark for a moment. */
+    @Test
+    void acceptsThePositionAfterEachRecordThatTheLeaderHasAcknowledged() throws Exception {
+        TopicPartition partition = createTopic("uncommitted", "first");
+        assertThat(readers.readValues(partition)).containsExactly("first");
+        var position = new FetchRequestData.FetchPartition().setPartitionMaxBytes(1000);
+        var request = new FetchRequestData()
+                .setTopics(List.of(new FetchRequestData.FetchTopic()
+                        .setTopic(partition.topic())
+                        .setPartitions(List.of(position))));
+        try (var producer = clients.createProducer(Map.of("acks", "1", "enable.idempotence", false, "linger.ms", 0));
+                var connection = new RawConnection(CLUSTER.getLayout().getAddress(NodeName.nameReader(1)))) {
+            for (int index = 0; index < 300; index++) {
+                position.setFetchOffset(producer.send(new ProducerRecord<>(partition.topic(), "value"))
+                                .get()
+                                .offset()
+                        + 1);
+                FetchResponseData response = connection.call(request, 4);
+                assertThat(response.responses()
+                                .getFirst()
+                                .partitions()
+                                .getFirst()
+                                .errorCode())
+                        .isNotEqualTo(Errors.OFFSET_OUT_OF_RANGE.code());
+            }
         }
     }
 
