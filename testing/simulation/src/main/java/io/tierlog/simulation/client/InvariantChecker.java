@@ -50,6 +50,9 @@ public final class InvariantChecker {
         /** The highest committed offset of the earlier images, which a restore can lack. */
         private long witnessedEndOffset;
 
+        /** The highest end offset that was acknowledged with {@code remote.ack.enable}. */
+        private long acknowledgedEndOffset;
+
         private @Nullable Partition partition;
         private @Nullable TopicConfig config;
 
@@ -93,6 +96,7 @@ public final class InvariantChecker {
             if (cluster.getImage().getPartition(partitionId) != null
                     && getConfig(observation).remoteAckEnabled()) {
                 tailCheck.checkAcknowledgement(partitionId, observation.commits, endOffset);
+                observation.acknowledgedEndOffset = Math.max(observation.acknowledgedEndOffset, endOffset);
             }
         });
         return observation;
@@ -251,7 +255,8 @@ public final class InvariantChecker {
         if (!lostRanges.isEmpty()) {
             LOG.info("partition={} has gaps={}", partitionId, lostRanges);
             long committedEndOffset = checkedImage.getCommittedLog(partitionId).endOffset();
-            survivalCheck.checkGaps(partitionId, lostRanges, committedEndOffset);
+            survivalCheck.checkGaps(
+                    partitionId, lostRanges, Math.max(committedEndOffset, observation.acknowledgedEndOffset));
             lostRanges.forEach(gap -> tailCheck.checkGap(partitionId, gap));
             long observableEndOffset = hasRemoteAck(observation) ? observation.witnessedEndOffset : Long.MAX_VALUE;
             lostRanges.forEach(gap -> observation.history.addGap(gap, observableEndOffset));
