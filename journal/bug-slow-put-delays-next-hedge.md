@@ -7,3 +7,4 @@
 - **Test.** `UploadRateTest.delaysHedgesOnlyAfterTwoSlowObjects` failed without it.
 - **Cost.** When the store's rate falls, one more object is hedged and shares that rate with its copies.
 - **What remains.** After two slow objects, or if the slow one is a broker's first of that size, an unanswered PUT is hedged only after twice its expected duration, or ends with its call's timeout. One response does not tell latency from bandwidth.
+  `UploadRateTest.hedgesWithinThreeSecondsAfterAFirstSlowObject` is expected to fail.

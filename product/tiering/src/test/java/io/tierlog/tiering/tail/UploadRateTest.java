@@ -1,7 +1,9 @@
 package io.tierlog.tiering.tail;
 
+import static io.tierlog.simulatedio.ExpectedFailures.assertPromise;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tierlog.simulatedio.ExpectedFailure;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -9,6 +11,19 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class UploadRateTest {
     private static final long NANOS_PER_BYTE = 2_000;
+
+    /** Writes are to resume within about 3 s after a PUT that gets no response. */
+    @Test
+    @ExpectedFailure(
+            "The latency of a broker's first large object counts as the store's rate, and delays the next hedge")
+    void hedgesWithinThreeSecondsAfterAFirstSlowObject() {
+        UploadRate rate = new UploadRate(64 << 20);
+        rate.recordUpload(100_000, Duration.ofSeconds(3).toNanos());
+
+        Duration hedgeDelay = Duration.ofNanos(rate.computeTransferNanos(300_000));
+
+        assertPromise(() -> assertThat(hedgeDelay).isLessThanOrEqualTo(Duration.ofSeconds(3)));
+    }
 
     @Test
     void delaysHedgesOnlyAfterTwoSlowObjects() {

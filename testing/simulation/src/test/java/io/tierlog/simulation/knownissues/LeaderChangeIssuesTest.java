@@ -15,7 +15,7 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** Writes without idempotence and offset commits that span a change of leader. Broker 1 is the preferred leader. */
+/** Writes, offset commits and leader epochs across a change of leader. Broker 1 is the preferred leader. */
 class LeaderChangeIssuesTest extends KnownIssueFixture {
     private PartitionId orders;
 
@@ -69,6 +69,23 @@ class LeaderChangeIssuesTest extends KnownIssueFixture {
         storedValues.retainAll(writes.keySet());
         assertPromise(() ->
                 assertThat(storedValues).noneMatch(value -> writes.get(value).isCompletedExceptionally()));
+    }
+
+    /** librdkafka ignores metadata with a lower leader epoch than it has cached for the topic's name. */
+    @Test
+    @ExpectedFailure("A re-created topic starts at leader epoch 0, so librdkafka keeps the leader of its predecessor")
+    void lowersNoLeaderEpochWhenATopicIsCreatedAgain() {
+        killBrokers(List.of(1));
+        produceValue(orders, "second");
+        int previousEpoch = getState(orders).leaderEpoch();
+        assertThat(previousEpoch).isPositive();
+        startBrokers(List.of(1));
+        sendToController(new ControllerRequest.DeleteTopic(orders.topicId()));
+
+        int leaderEpoch =
+                getState(createTopic("orders", LAST_BROKERS, REMOTE_ACK)).leaderEpoch();
+
+        assertPromise(() -> assertThat(leaderEpoch).isGreaterThanOrEqualTo(previousEpoch));
     }
 
     @Test
