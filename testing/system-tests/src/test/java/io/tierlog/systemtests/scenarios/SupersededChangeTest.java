@@ -138,6 +138,7 @@ class SupersededChangeTest {
             }
             response = delayed.receiveResponse();
         }
+        waitUntilBrokerServesClients();
 
         Errors error = Errors.forCode(response.topics().find("revived").errorCode());
         assertPromise(() -> assertThat(error).isNotEqualTo(Errors.NONE));
@@ -145,16 +146,20 @@ class SupersededChangeTest {
 
     private static void assertRefusalAndRetry(RawConnection connection, String name) throws Exception {
         assertThat(receiveError(connection, name)).isEqualTo(Errors.NOT_CONTROLLER);
-        // Until its image is current again, a broker that was cut off closes each connection that sends a request.
+        waitUntilBrokerServesClients();
+        Conditions.waitUntil("a repeated deletion finds the topic", () -> {
+            connection.sendRequest(createDeletion(List.of(name)), 5);
+            return receiveError(connection, name) == Errors.NONE;
+        });
+    }
+
+    /** Until its image is current again, a broker that was cut off closes each connection that sends a request. */
+    private static void waitUntilBrokerServesClients() throws Exception {
         Conditions.waitUntil("the broker no longer redirects its clients", () -> {
             try (RawConnection probe = openConnection(BROKER)) {
                 DescribeClusterResponseData response = probe.call(new DescribeClusterRequestData(), 0);
                 return response.errorCode() == Errors.NONE.code();
             }
-        });
-        Conditions.waitUntil("a repeated deletion finds the topic", () -> {
-            connection.sendRequest(createDeletion(List.of(name)), 5);
-            return receiveError(connection, name) == Errors.NONE;
         });
     }
 
