@@ -28,6 +28,8 @@ import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Groups under load while their coordinator and the object store fail. */
 class CoordinatorFailureTest {
@@ -61,8 +63,10 @@ class CoordinatorFailureTest {
         members.forEach(PollingMember::close);
     }
 
-    @Test
-    void losesNoCommitWhenCoordinatorIsKilledDuringRebalance() throws Exception {
+    @ParameterizedTest(name = "remoteAck={0}")
+    @ValueSource(booleans = {true, false})
+    void losesNoCommitWhenCoordinatorIsKilledDuringRebalance(boolean remoteAck) throws Exception {
+        cluster.setRemoteAckDefault(remoteAck);
         startLoad();
         for (Protocol protocol : PROTOCOLS) {
             String groupId = protocol.name();

@@ -25,6 +25,8 @@ import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.RetriableException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Committed offsets outlive the brokers' disks, and an unknown offset is an error, never a default. */
 class OffsetDurabilityTest {
@@ -46,8 +48,10 @@ class OffsetDurabilityTest {
         commitOffset(FIRST_OFFSET);
     }
 
-    @Test
-    void keepsOffsetsWhenDisksAreErasedAfterFullStop() throws Exception {
+    @ParameterizedTest(name = "remoteAck={0}")
+    @ValueSource(booleans = {true, false})
+    void keepsOffsetsWhenDisksAreErasedAfterFullStop(boolean remoteAck) throws Exception {
+        cluster.setRemoteAckDefault(remoteAck);
         commitFirstOffset();
         cluster.flushAndStop();
         cluster.eraseNodes(brokers);

@@ -121,7 +121,11 @@ public final class TestCluster implements BeforeAllCallback, BeforeEachCallback,
 
     /** Sets {@code default.remote.ack.enable=false}, for a test that needs records which the bucket lacks, or writes without the store. */
     public TestCluster useLocalAcknowledgements() {
-        return setNodeSetting("default.remote.ack.enable", "false");
+        return setRemoteAckDefault(false);
+    }
+
+    public TestCluster setRemoteAckDefault(boolean remoteAck) {
+        return setNodeSetting("default.remote.ack.enable", Boolean.toString(remoteAck));
     }
 
     /** Sets an environment variable, such as those of {@link JvmOptions}, for the nodes that start later. */

@@ -43,6 +43,8 @@ import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The requests whose effects need several brokers, or a stopped one. */
 class ReplicaOperationsTest {
@@ -53,8 +55,10 @@ class ReplicaOperationsTest {
     @RegisterExtension
     final TestCluster cluster = new TestCluster().setControllerCount(1);
 
-    @Test
-    void movesReplicasAndCancelsAMove() throws Exception {
+    @ParameterizedTest(name = "remoteAck={0}")
+    @ValueSource(booleans = {true, false})
+    void movesReplicasAndCancelsAMove(boolean remoteAck) throws Exception {
+        cluster.setRemoteAckDefault(remoteAck);
         TestClients clients = cluster.setBrokerCount(4).start();
         Admin admin = clients.getAdmin();
         clients.createTopic(new NewTopic(PARTITION.topic(), Map.of(0, List.of(1, 2, 3))));
@@ -145,8 +149,10 @@ class ReplicaOperationsTest {
         }
     }
 
-    @Test
-    void servesExistingTopicsAndReportsUnknownOutcomesWithoutAController() throws Exception {
+    @ParameterizedTest(name = "remoteAck={0}")
+    @ValueSource(booleans = {true, false})
+    void servesExistingTopicsAndReportsUnknownOutcomesWithoutAController(boolean remoteAck) throws Exception {
+        cluster.setRemoteAckDefault(remoteAck);
         TestClients clients = cluster.start();
         RawTopic topic = RawTopic.create(clients, 1, Map.of());
         try (RawConnection connection = new RawConnection(cluster.getLayout().getAddress(NodeName.nameBroker(1)))) {
