@@ -476,13 +476,17 @@ class SimulatedTailTest extends SimulatedScenarioFixture {
         eraseBrokers(true);
 
         // The stream still lists the removed tail objects, so the recovery stops at them until they are given up.
+        Operator operator = new Operator(cluster, checker);
+        operator.repeatUntil(
+                "an unreadable tail",
+                () -> getState().findUnreadableTail() != null,
+                () -> cluster.sendToController(new ControllerRequest.RecoverPartition(partitionId)));
+        assertThat(getState().hasWritableLeader()).isFalse();
+
         var request = new ControllerRequest.RecoverPartition(
                 partitionId, List.of(), /* provenOnly= */ false, /* keepUnproven= */ false, /* skipUnreadable= */ true);
-        new Operator(cluster, checker)
-                .repeatUntil(
-                        "a writable leader",
-                        () -> getState().hasWritableLeader(),
-                        () -> cluster.sendToController(request));
+        operator.repeatUntil(
+                "a writable leader", () -> getState().hasWritableLeader(), () -> cluster.sendToController(request));
 
         assertThat(getRemoteLog().gaps()).hasSize(2).startsWith(hole);
         assertThat(getRemoteLog().gaps().getLast().startOffset()).isEqualTo(endOffset);
