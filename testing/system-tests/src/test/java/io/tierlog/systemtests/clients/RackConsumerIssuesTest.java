@@ -6,6 +6,7 @@ import io.tierlog.systemtests.harness.NodeSettings;
 import io.tierlog.systemtests.harness.Programs;
 import io.tierlog.systemtests.harness.TestClients;
 import io.tierlog.systemtests.harness.TestCluster;
+import io.tierlog.systemtests.operations.Monitoring;
 import io.tierlog.systemtests.protocol.RawConnection;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -60,8 +61,15 @@ class RackConsumerIssuesTest {
     @EnumSource(names = {"KCAT", "KAFKAJS", "CONFLUENT_KAFKA"})
     void deliversARecordAfterTheFollowerInTheRackIsKilled(ClientProgram program, @TempDir Path directory)
             throws Exception {
-        TestClients clients = cluster.setBrokerCount(3).start();
+        TestClients clients =
+                cluster.setBrokerCount(program == ClientProgram.KCAT ? 2 : 3).start();
         Path output = startRackConsumer(clients, createConsumerProcess(program), directory);
+        if (program == ClientProgram.CONFLUENT_KAFKA) {
+            String series = "tierlog_topic_fetched_bytes_total{topic=\"%s\"}".formatted(PARTITION.topic());
+            Conditions.waitUntil(
+                    "broker 2 has served the consumer",
+                    () -> Monitoring.getMetric(cluster, NodeName.nameBroker(2), series) > 0);
+        }
 
         cluster.killNodes(NodeName.nameBroker(2));
         produceRecord(clients, "after");

@@ -52,7 +52,7 @@ public final class Monitoring {
     }
 
     /** Returns the value of {@code series}, a metric's name with its labels. */
-    static double getMetric(TestCluster cluster, NodeName node, String series)
+    public static double getMetric(TestCluster cluster, NodeName node, String series)
             throws IOException, InterruptedException {
         return getPath(cluster, node, "/metrics")
                 .body()
