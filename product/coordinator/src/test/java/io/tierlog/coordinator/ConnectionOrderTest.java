@@ -3,6 +3,7 @@ package io.tierlog.coordinator;
 import static io.tierlog.simulatedio.ExpectedFailures.assertPromise;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tierlog.common.PartitionId;
 import io.tierlog.coordinator.membership.RequestOrigin;
 import io.tierlog.coordinator.participant.ProducerIdentity;
 import io.tierlog.coordinator.state.CommitSender;
@@ -119,6 +120,21 @@ class ConnectionOrderTest {
         assertThat(broker.awaitRefusal(producer.sendEnd(true))).isEqualTo(Errors.NETWORK_EXCEPTION);
     }
 
+    /** The lost tail may have had later requests of the producer, so the loaded transaction may not be its current one. */
+    @Test
+    void refusesEndOfFirstTransactionOnConnectionThatPrecedesLoadAfterLostTail() {
+        PartitionId partitionId = broker.enableRemoteAck();
+        FakeProducer producer = createProducerWithoutKip890().addPartition(partitionId);
+        broker.recoverFromBucket();
+        broker.fixedConnectionNanos = oldConnectionNanos;
+
+        assertThat(broker.awaitRefusal(producer.sendEnd(false))).isEqualTo(Errors.NETWORK_EXCEPTION);
+
+        // Only an open transaction accepts an abort after a lost tail.
+        broker.fixedConnectionNanos = null;
+        assertThat(broker.await(producer.sendEnd(false))).isEqualTo(producer.identity);
+    }
+
     @Test
     void refusesInitializationOnConnectionThatPrecedesLoadDuringFirstTransaction() {
         FakeProducer producer = createProducerWithoutKip890().addOffsetsPartition();
@@ -167,6 +183,9 @@ class ConnectionOrderTest {
     private void assertAcceptance(CompletableFuture<?> response) {
         broker.runFor(1000);
         assertThat(response).isDone();
+        if (response.isCompletedExceptionally()) {
+            assertThat(broker.awaitRefusal(response)).isEqualTo(Errors.NETWORK_EXCEPTION);
+        }
         assertPromise(() -> assertThat(response).isCompleted());
     }
 

@@ -89,6 +89,7 @@ final class FakeBroker implements CoordinatorHost {
     private long clusterTimeMs;
     private long nextProducerId;
     private int leaderEpoch;
+    private boolean hasRemoteAck;
 
     FakeBroker() {
         this(1, createCoordinatorConfig());
@@ -151,6 +152,14 @@ final class FakeBroker implements CoordinatorHost {
         storeTopic(name, Collections.nCopies(partitionCount, new Partition(createState(), RemoteLog.EMPTY)));
         publishImage();
         return topicIds.get(name);
+    }
+
+    /** Sets {@code remote.ack.enable} for {@link #TOPIC}, and returns its first partition. */
+    PartitionId enableRemoteAck() {
+        hasRemoteAck = true;
+        UUID topicId = setTopic(TOPIC, 6);
+        runFor(1);
+        return new PartitionId(topicId, 0);
     }
 
     void deleteTopic(String name) {
@@ -398,9 +407,11 @@ final class FakeBroker implements CoordinatorHost {
         if (!topicIds.containsKey(name)) {
             topicIds = topicIds.plus(name, environment.generateId());
         }
+        Map<String, String> settings =
+                hasRemoteAck && name.equals(TOPIC) ? Map.of("remote.ack.enable", "true") : Map.of();
         topics = topics.plus(
                 topicIds.get(name),
-                new Topic(topicIds.get(name), name, TopicConfig.parseSettings(Map.of()), partitions));
+                new Topic(topicIds.get(name), name, TopicConfig.parseSettings(settings), partitions));
     }
 
     private void publishImage() {
@@ -462,7 +473,13 @@ final class FakeBroker implements CoordinatorHost {
 
     @Override
     public CompletableFuture<?> awaitUpload(Leadership leadership) {
-        throw new AssertionError("Groups do not wait for uploads");
+        if (!hasRemoteAck) {
+            throw new AssertionError("Groups do not wait for uploads");
+        }
+        return completeLater(leadership, () -> {
+            uploadLog();
+            return remoteEndOffset;
+        });
     }
 
     @Override

@@ -54,8 +54,11 @@ final class FakeProducer {
     }
 
     FakeProducer addOffsetsPartition() {
-        PartitionId partitionId = new PartitionId(
-                broker.getImage().getTopic(Topic.OFFSETS_TOPIC_NAME).topicId(), 0);
+        return addPartition(new PartitionId(
+                broker.getImage().getTopic(Topic.OFFSETS_TOPIC_NAME).topicId(), 0));
+    }
+
+    FakeProducer addPartition(PartitionId partitionId) {
         broker.await(transactions.addParticipants(
                 transactionalId, identity, List.of(partitionId), broker.getConnectionNanos()));
         return this;
