@@ -7,4 +7,5 @@
 - **Rejected.** Answering with the uploaded end after the leader's error. That leader has just said that more may be committed, so the answer would be wrong as before.
 - **Tests.** In `ReaderTest`, `findsTheTimestampOfACommittedRecordBelowTheMinimumIsr` and `reportsNoLatestOffsetBelowTheAcknowledgedEndBelowTheMinimumIsr` were expected failures, and `servesEveryCommittedRecordBelowTheMinimumIsr` is new.
   `servesUploadedRecordsToTheirEndBelowTheMinimumIsr` required the wrong latest offset, and is replaced by `servesUploadedRecordsBelowTheMinimumIsr`, which asserts what a fetch returns.
+  `servesRecordsUpToItsLatestOffsetBelowTheMinimumIsr` is expected to fail: it shows the wait below.
 - **Cost.** Availability. A job that reads to the latest offset waits for the replicas' return if a new leader does not know its high watermark, or if an uncommitted `acks=1` record keeps the open segment from being uploaded. Fetches of uploaded records go on.

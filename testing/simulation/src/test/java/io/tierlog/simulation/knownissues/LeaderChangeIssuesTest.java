@@ -103,6 +103,7 @@ class LeaderChangeIssuesTest extends KnownIssueFixture {
         tryCommitOnce(385);
 
         long offset = fetchCommittedOffset("billing");
+        assertThat(offset).isIn(385L, 397L);
         assertPromise(() -> assertThat(offset).isEqualTo(397));
     }
 }

@@ -40,6 +40,7 @@ class UnflushedStopIssuesTest {
                 "--json");
 
         assertThat(result.parseJson().get("flushed").asBoolean()).isFalse();
+        assertThat(result.exitCode()).isIn(0, 1);
         assertPromise(() -> assertThat(result.exitCode()).isOne());
     }
 

@@ -50,6 +50,7 @@ class SlowStoreIssuesTest {
                 .count();
         long endOffset = clients.getOffset(new TopicPartition("events", 0), OffsetSpec.latest());
 
+        assertThat(endOffset).isGreaterThanOrEqualTo(1 + acknowledgedCount);
         assertPromise(() -> assertThat(endOffset).isEqualTo(1 + acknowledgedCount));
     }
 

@@ -46,6 +46,7 @@ class DurableDeletionTest {
         cluster.startNodes();
 
         long earliestOffset = fetchEarliestOffset();
+        assertThat(earliestOffset).isIn(0L, (long) DELETED_COUNT);
         assertPromise(() -> assertThat(earliestOffset).isEqualTo(DELETED_COUNT));
     }
 

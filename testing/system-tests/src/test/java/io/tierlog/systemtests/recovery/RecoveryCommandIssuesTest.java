@@ -107,6 +107,7 @@ class RecoveryCommandIssuesTest extends DiskSwapFixture {
 
         CommandResult result = Programs.runTierlog("restore", "--config", configFile.toString());
 
+        assertThat(result.exitCode()).isIn(0, 1);
         assertPromise(() -> assertThat(result.exitCode()).isOne());
     }
 

@@ -192,6 +192,25 @@ class ReaderTest {
     }
 
     @Test
+    @ExpectedFailure("Below the minimum ISR, an uncommitted record prevents the upload of the committed ones before it")
+    void servesRecordsUpToItsLatestOffsetBelowTheMinimumIsr() throws Exception {
+        TopicPartition partition = new TopicPartition("degraded-end", 0);
+        try (var consumer = readers.createConsumer(Map.of("fetch.max.wait.ms", 100))) {
+            List<String> values = runBelowTheMinimumIsr(partition, () -> {
+                assertThat(readers.getOffset(partition, OffsetSpec.latest())).isEqualTo(2);
+                consumer.assign(List.of(partition));
+                consumer.seekToBeginning(List.of(partition));
+                List<String> polledValues = pollValues(consumer, 1);
+                polledValues.addAll(pollValues(consumer, 2 - polledValues.size(), Duration.ofSeconds(10)));
+                return polledValues;
+            });
+
+            assertThat(values).isIn(List.of("first"), List.of("first", "second"));
+            assertPromise(() -> assertThat(values).containsExactly("first", "second"));
+        }
+    }
+
+    @Test
     void servesEveryCommittedRecordBelowTheMinimumIsr() throws Exception {
         TopicPartition partition = new TopicPartition("degraded-committed", 0);
         clients.createTopic(
@@ -353,6 +372,7 @@ class ReaderTest {
             createTopic(partition.topic(), "new-0", "new-1");
             List<String> values = pollValues(consumer, 1);
 
+            assertThat(values).hasSize(1);
             assertPromise(() -> assertThat(values).containsExactly("new-0"));
         }
     }
@@ -540,8 +560,12 @@ class ReaderTest {
     }
 
     private static List<String> pollValues(KafkaConsumer<String, String> consumer, int valueCount) {
+        return pollValues(consumer, valueCount, Conditions.TIMEOUT);
+    }
+
+    private static List<String> pollValues(KafkaConsumer<String, String> consumer, int valueCount, Duration timeout) {
         List<String> values = new ArrayList<>();
-        long deadlineNanos = System.nanoTime() + Conditions.TIMEOUT.toNanos();
+        long deadlineNanos = System.nanoTime() + timeout.toNanos();
         while (values.size() < valueCount && System.nanoTime() - deadlineNanos < 0) {
             consumer.poll(POLL_TIMEOUT).forEach(record -> values.add(record.value()));
         }

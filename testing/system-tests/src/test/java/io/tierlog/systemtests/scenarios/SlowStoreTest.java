@@ -37,9 +37,18 @@ class SlowStoreTest extends ScenarioFixture {
         Thread.sleep(TRANSFER_DURATION.dividedBy(2));
 
         var partitions = view.describeTopic(TOPIC).partitions();
+        waitForUploads();
         assertPromise(() -> assertThat(partitions)
                 .filteredOn(partition -> partition.remoteEndOffset() == 1)
                 .hasSizeGreaterThanOrEqualTo(PARTITION_COUNT / 3));
+    }
+
+    private void waitForUploads() throws Exception {
+        Conditions.waitUntil(
+                "every partition is uploaded",
+                TRANSFER_DURATION.multipliedBy(4),
+                () -> view.describeTopic(TOPIC).partitions().stream()
+                        .allMatch(partition -> partition.remoteEndOffset() == 1));
     }
 
     private void startSlowUploads() throws Exception {
@@ -60,11 +69,7 @@ class SlowStoreTest extends ScenarioFixture {
     void uploadsTheBacklogWithAtMostTwoTransfersOfEachSegment() throws Exception {
         startSlowUploads();
 
-        Conditions.waitUntil(
-                "every partition is uploaded",
-                TRANSFER_DURATION.multipliedBy(4),
-                () -> view.describeTopic(TOPIC).partitions().stream()
-                        .allMatch(partition -> partition.remoteEndOffset() == 1));
+        waitForUploads();
 
         // The link needs TRANSFER_DURATION for one transfer of every segment, so this bounds the time that it is busy.
         long objectBytes = cluster.listObjects("data/").stream()
