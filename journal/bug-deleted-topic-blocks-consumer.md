@@ -1,4 +1,4 @@
-# A deleted topic stops a consumer's other topics (fixed for librdkafka, open for Java)
+# A deleted topic stops a consumer's other topics (fixed for librdkafka on brokers, open for Java and on readers)
 
 **Found by** an independent tester (a model) of the fixes.
 
@@ -21,3 +21,8 @@ With confluent-kafka 2.14 and a deletion of 40 s, that made 46 requests. Any oth
 - The hidden offset is applied to a new topic of that name. Leader epochs would reveal that only if a new topic's epochs began above those of every predecessor, purged ones included, and only to clients that validate them.
 
 `DeletedTopicIssuesTest` uses the Java consumer, and is expected to fail.
+
+**On a reader**, librdkafka waits too, as another independent tester (a model) of the fixes showed: nothing from the live topic in 20 s, in two of two runs.
+The broker [does not know the client](bug-offset-fetch-through-reader-fails.md) of a forwarded request, and the reader does not decode the response. A fix needs a new field
+in `ForwardedRequest`, or a reader that rewrites responses. Neither was attempted, because the wait skips no record.
+`DeletedTopicAssignmentTest.readsTheLiveTopicAtOnceFromAReader` is expected to fail.

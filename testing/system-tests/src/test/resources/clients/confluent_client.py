@@ -66,6 +66,8 @@ def consume_assigned_topics():
             print(message.error(), file=sys.stderr, flush=True)
         else:
             print(message.topic(), message.offset(), message.value().decode(), flush=True)
+            if "added_topic" in options:
+                consumer.incremental_assign([TopicPartition(options.pop("added_topic"), 0)])
 
 
 COMMANDS = {"produce": produce_records, "consume": consume_records, "group": consume_in_group, "assign": consume_assigned_topics}

@@ -1,6 +1,7 @@
 package io.tierlog.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
 
 import io.tierlog.coordinator.state.CommitSender;
 import java.util.List;
@@ -101,6 +102,19 @@ class StagedOffsetTest {
                         .flatMap(topic -> topic.partitions().stream())
                         .map(partition -> Errors.forCode(partition.errorCode())))
                 .containsExactly(Errors.UNSTABLE_OFFSET_COMMIT);
+    }
+
+    /** -1000 is RD_KAFKA_OFFSET_STORED. With -1, librdkafka applies auto.offset.reset if its assignment has changed. */
+    @Test
+    void returnsLibrdkafkaStoredOffsetForUnstablePartition() {
+        broker.await(broker.commitOffset(GROUP_ID, 5));
+        createBlockedProducer("first").stageOffset(GROUP_ID, 10);
+        var request = new OffsetFetchRequestGroup().setGroupId(GROUP_ID).setTopics(null);
+        assertThat(broker.await(broker.coordinator.fetchOffsets(request, true)).topics().stream()
+                        .flatMap(topic -> topic.partitions().stream()))
+                .extracting(
+                        partition -> Errors.forCode(partition.errorCode()), partition -> partition.committedOffset())
+                .containsExactly(tuple(Errors.UNSTABLE_OFFSET_COMMIT, -1000L));
     }
 
     private FakeProducer createBlockedProducer(String transactionalId) {

@@ -44,6 +44,12 @@ import org.jspecify.annotations.Nullable;
 
 /** Commits, reads and deletes offsets. They are kept by topic id, so a re-created topic inherits none. */
 public final class OffsetRequests {
+    /**
+     * RD_KAFKA_OFFSET_STORED. If its assignment has changed, librdkafka uses the offset beside UNSTABLE_OFFSET_COMMIT as the start
+     * position: with -1 it applies {@code auto.offset.reset}, and with this value it requests the committed offset again.
+     */
+    private static final long LIBRDKAFKA_STORED_OFFSET = -1000;
+
     private final GroupTable table;
     private final StagedOffsets stagedOffsets;
     private final CommitConnections connections;
@@ -270,7 +276,7 @@ public final class OffsetRequests {
                 if (requireStable
                         && topic != null
                         && stagedOffsets.hasStagedOffset(request.groupId(), new PartitionId(topic.topicId(), index))) {
-                    partition.setErrorCode(Errors.UNSTABLE_OFFSET_COMMIT.code());
+                    markUnstable(partition);
                 } else if (offset != null) {
                     partition
                             .setCommittedOffset(offset.offset())
@@ -280,7 +286,7 @@ public final class OffsetRequests {
                     partition.setErrorCode(Errors.UNKNOWN_TOPIC_ID.code());
                 } else if (group != null && hasOffset(group, deletedTopics, index)) {
                     // An undelete makes the offset valid again, and a new topic of that name does not.
-                    partition.setErrorCode(Errors.UNSTABLE_OFFSET_COMMIT.code());
+                    markUnstable(partition);
                 }
                 responseTopic.partitions().add(partition);
             }
@@ -402,6 +408,10 @@ public final class OffsetRequests {
             }
         });
         return topics;
+    }
+
+    private static void markUnstable(OffsetFetchResponsePartitions partition) {
+        partition.setErrorCode(Errors.UNSTABLE_OFFSET_COMMIT.code()).setCommittedOffset(LIBRDKAFKA_STORED_OFFSET);
     }
 
     private static boolean hasOffset(Group group, List<Topic> topics, int index) {

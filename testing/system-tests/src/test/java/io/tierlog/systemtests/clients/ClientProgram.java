@@ -15,8 +15,8 @@ import java.util.Map;
  *   <li>{@code consume topic= count= [timestamp=]} reads all partitions from their start or from the timestamp, and prints
  *       {@code count} lines {@code PARTITION OFFSET TIMESTAMP KEY VALUE}. KafkaJS also takes {@code rack=}.
  *   <li>{@code group topic= count= group= protocol=} does the same as a group member, commits and leaves.
- *   <li>{@code assign topic= group=} (only confluent-kafka) reads partition 0 of each comma-separated topic from the group's offset,
- *       and prints {@code TOPIC OFFSET VALUE} until it is killed.
+ *   <li>{@code assign topic= group= [added_topic=]} (only confluent-kafka) reads partition 0 of each comma-separated topic from the
+ *       group's offset, and prints {@code TOPIC OFFSET VALUE} until it is killed. It assigns {@code added_topic} after the first record.
  *   <li>{@code send topic=} (only KafkaJS) sends each line of stdin to partitions 0 and 1 in one call, and prints {@code resolved}.
  * </ul>
  *
