@@ -1,20 +1,18 @@
 # A KafkaJS transaction could not commit after its coordinator had moved
 
-**Found by** an independent tester (a model) of the clients. **Fixed only for the first transaction of a producer epoch.**
+**Found by** an independent tester (a model) of the clients. **Open.**
 
 **How it showed.** Twelve transactions were open while a broker stopped gracefully. Ten seconds later, five commits failed with "Closed connection".
 
 **Cause.** The [fix for a delayed EndTxn](bug-delayed-end-txn.md) closes every connection that precedes the coordinator's load. KafkaJS sends EndTxn on the connection that it has for Produce, and never repeats it.
 
-**Fix.** The first transaction of an epoch has no predecessor whose requests could be mistaken for its own, so the new coordinator accepts its requests on any connection, and orders the later ones from there.
-InitProducerId has no epoch, and keeps its retriable error. After a lost tail the transaction's number is unreliable, so the exception does not apply.
+**Attempt.** The first transaction of an epoch seemed to have no predecessor whose requests could be mistaken for its own, so the new coordinator accepted its requests on any connection. The tester's script passed.
 
-**Tests.** `ConnectionOrderTest.commitsFirstTransactionOnConnectionThatPrecedesLoad` failed before the fix. `refusesEveryEndOnConnectionThatPrecedesLoad` used a first transaction,
-for which no delayed EndTxn of an earlier one can exist. It now uses a second one, with the same assertions.
+**Why it was undone.** An independent tester (a model) of that change delayed the abort of an empty transaction, which starts no new transaction number. After a load it aborted the first half of the next
+transaction, whose second half was then committed. It took a hand-written client, but a wrong answer is worse than an error, and the change helped only first transactions.
+`ConnectionOrderTest.refusesEndOfFirstTransactionOnConnectionThatPrecedesLoad` failed with it.
 
-**Cost.** Eight bytes for each transactional id.
-
-**Remains.** Every later transaction fails as before, which is the usual case for a long-lived producer. So does the first `sendOffsets` on a connection that precedes the load of the group's coordinator.
+**Remains.** Such a commit fails. So does the first `sendOffsets` on a connection that precedes the load of the group's coordinator.
 `commitsSecondTransactionOnConnectionThatPrecedesLoad` and `stagesOffsetOnConnectionThatPrecedesLoad` are expected to fail.
 A current request and the delayed one of the previous transaction have the same bytes, and can arrive on the same connection at the same time. Accepting the delayed one commits part of a transaction, or aborted offsets.
 These options were examined in the code of the broker and of KafkaJS 2.2.4, and none was built:

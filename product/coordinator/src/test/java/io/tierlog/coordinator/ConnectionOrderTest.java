@@ -3,7 +3,6 @@ package io.tierlog.coordinator;
 import static io.tierlog.simulatedio.ExpectedFailures.assertPromise;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tierlog.common.PartitionId;
 import io.tierlog.coordinator.membership.RequestOrigin;
 import io.tierlog.coordinator.participant.ProducerIdentity;
 import io.tierlog.coordinator.state.CommitSender;
@@ -101,38 +100,15 @@ class ConnectionOrderTest {
         assertThat(broker.await(broker.fetchOffset("billing"))).isEqualTo(5);
     }
 
-    /** KafkaJS sends EndTxn on its existing connection to the new coordinator, and does not repeat it. */
+    /** An abort without participants is refused and starts no new transaction number, so even the first one can have a predecessor. */
     @Test
-    void commitsFirstTransactionOnConnectionThatPrecedesLoad() {
-        broker.runFor(1);
-        long currentConnectionNanos = broker.openConnection();
+    void refusesEndOfFirstTransactionOnConnectionThatPrecedesLoad() {
         FakeProducer producer =
                 createProducerWithoutKip890().addOffsetsPartition().stageOffset("billing", 5);
         broker.failOver();
-        broker.fixedConnectionNanos = currentConnectionNanos;
-
-        producer.endTransaction(true);
-        broker.runFor(1000);
-        assertThat(broker.await(broker.fetchOffset("billing"))).isEqualTo(5);
-
-        producer.addOffsetsPartition();
-        broker.fixedConnectionNanos = oldConnectionNanos;
-        assertThat(broker.awaitRefusal(producer.sendEnd(true))).isEqualTo(Errors.NETWORK_EXCEPTION);
-    }
-
-    /** The lost tail may have had later requests of the producer, so the loaded transaction may not be its current one. */
-    @Test
-    void refusesEndOfFirstTransactionOnConnectionThatPrecedesLoadAfterLostTail() {
-        PartitionId partitionId = broker.enableRemoteAck();
-        FakeProducer producer = createProducerWithoutKip890().addPartition(partitionId);
-        broker.recoverFromBucket();
         broker.fixedConnectionNanos = oldConnectionNanos;
 
         assertThat(broker.awaitRefusal(producer.sendEnd(false))).isEqualTo(Errors.NETWORK_EXCEPTION);
-
-        // Only an open transaction accepts an abort after a lost tail.
-        broker.fixedConnectionNanos = null;
-        assertThat(broker.await(producer.sendEnd(false))).isEqualTo(producer.identity);
     }
 
     @Test
@@ -140,7 +116,6 @@ class ConnectionOrderTest {
         FakeProducer producer = createProducerWithoutKip890().addOffsetsPartition();
         broker.failOver();
         broker.fixedConnectionNanos = oldConnectionNanos;
-        producer.addOffsetsPartition();
 
         assertThat(broker.awaitRefusal(producer.sendInit(ProducerIdentity.NONE)))
                 .isEqualTo(Errors.CONCURRENT_TRANSACTIONS);

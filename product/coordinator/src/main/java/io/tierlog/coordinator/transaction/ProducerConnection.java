@@ -9,22 +9,11 @@ import org.apache.kafka.common.protocol.Errors;
  */
 final class ProducerConnection {
     private long minConnectionNanos = Long.MIN_VALUE;
-    private long minInitNanos = Long.MIN_VALUE;
     private long refusedInitNanos = Long.MIN_VALUE;
 
     /** Treats the connections that were accepted before {@code connectionNanos} as possibly abandoned. */
     void setConnection(long connectionNanos) {
         minConnectionNanos = connectionNanos;
-        minInitNanos = connectionNanos;
-    }
-
-    /**
-     * Treats the connections that were accepted before {@code loadNanos} as possibly abandoned. With {@code isFirstOfEpoch}, that
-     * applies only to InitProducerId: every other request with the current epoch belongs to the open transaction.
-     */
-    void recordLoad(long loadNanos, boolean isFirstOfEpoch) {
-        minConnectionNanos = isFirstOfEpoch ? Long.MIN_VALUE : loadNanos;
-        minInitNanos = loadNanos;
     }
 
     /**
@@ -37,8 +26,7 @@ final class ProducerConnection {
                     Errors.NETWORK_EXCEPTION,
                     "transactionalId=%s may have sent later requests on a newer connection".formatted(transactionalId));
         }
-        minConnectionNanos = connectionNanos;
-        minInitNanos = Math.max(minInitNanos, connectionNanos);
+        setConnection(connectionNanos);
     }
 
     /**
@@ -46,7 +34,7 @@ final class ProducerConnection {
      * the second is a retry. KafkaJS would not repeat it after a closed connection.
      */
     void admitInitialization(String transactionalId, long connectionNanos) {
-        if (connectionNanos < minInitNanos && connectionNanos != refusedInitNanos) {
+        if (connectionNanos < minConnectionNanos && connectionNanos != refusedInitNanos) {
             refusedInitNanos = connectionNanos;
             throw new RequestException(
                     Errors.CONCURRENT_TRANSACTIONS,

@@ -102,7 +102,7 @@ public final class TransactionCoordinator {
                 }
                 decideTransaction(id, false, id.producer);
             } else if (id.isOpen()) {
-                id.connection.recordLoad(loadNanos, id.number == 0 && !mayHaveLostRecords(id));
+                id.connection.setConnection(loadNanos);
                 long elapsedMs = host.getImage().clusterTimeMs() - id.changeTimeMs - CLUSTER_TIME_LAG_MS;
                 setDeadline(id, id.timeoutMs - Math.clamp(elapsedMs, 0, id.timeoutMs));
             }
