@@ -10,7 +10,7 @@ final class UploadRate {
     /** The size limit after an idle period, when the rate is unknown. */
     private static final long MIN_OBJECT_BYTES = 512 << 10;
 
-    /** The duration of a smaller object is mostly latency, and so proves no low rate and raises no limit. */
+    /** The duration of a smaller object is mostly latency, and shows that no backlog waits. It resets the rate and the limit. */
     private static final long MIN_SAMPLE_BYTES = 64 << 10;
 
     /** Well below the clients' request timeouts, and so far above a store's latency that the limit grows quickly. */
@@ -31,7 +31,7 @@ final class UploadRate {
         double sampleNanosPerByte = (double) Math.max(1, durationNanos) / sizeBytes;
         boolean isSample = sizeBytes >= MIN_SAMPLE_BYTES;
         // One slow object may have met a high latency, which the next and larger one does not multiply.
-        nanosPerByte = Math.min(isSample ? previousSampleNanosPerByte : nanosPerByte, sampleNanosPerByte);
+        nanosPerByte = isSample ? Math.min(previousSampleNanosPerByte, sampleNanosPerByte) : 0;
         if (isSample) {
             previousSampleNanosPerByte = sampleNanosPerByte;
         }
@@ -44,7 +44,7 @@ final class UploadRate {
         return objectBytes;
     }
 
-    /** Returns twice the expected duration of an attempt with {@code sizeBytes}, or 0 before the first large object. */
+    /** Returns twice the expected duration of an attempt with {@code sizeBytes}, or 0 unless the previous object was large. */
     long computeTransferNanos(int sizeBytes) {
         return (long) (2 * nanosPerByte * sizeBytes);
     }

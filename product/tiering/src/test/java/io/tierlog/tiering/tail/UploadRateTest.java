@@ -37,6 +37,17 @@ class UploadRateTest {
         assertThat(Duration.ofNanos(rate.computeTransferNanos(500_000))).hasSeconds(6);
     }
 
+    @Test
+    void forgetsALowRateAfterASmallObject() {
+        UploadRate rate = new UploadRate(64 << 20);
+        rate.recordUpload(100_000, Duration.ofSeconds(3).toNanos());
+        rate.recordUpload(100_000, Duration.ofSeconds(3).toNanos());
+
+        rate.recordUpload(1_000, Duration.ofMillis(30).toNanos());
+
+        assertThat(rate.computeTransferNanos(900_000)).isZero();
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {1_000, 60_000, 70_000, 200_000, 4_000_000})
     void raisesTheSizeLimitOnlyTogetherWithTheHedgeDelay(int sizeBytes) {
