@@ -69,13 +69,8 @@ final class TopicDecisions {
             throw new RequestException(
                     Errors.INVALID_PARTITIONS, "The number of partitions must be positive, but is " + partitionCount);
         }
-        List<PartitionState> states = createStates(
-                TopicPolicy.selectPolicy(request.name()),
-                config,
-                List.of(),
-                partitionCount,
-                replicationFactor,
-                assignments);
+        List<PartitionState> states =
+                createStates(request.name(), config, List.of(), partitionCount, replicationFactor, assignments);
         UUID topicId = createTopicId();
         settingsBudget.applyChange(null, config, request.validateOnly(), () -> {
             deletions.recordNameReuse(request.name());
@@ -102,7 +97,7 @@ final class TopicDecisions {
                             .formatted(topic.name(), currentCount, request.partitionCount()));
         }
         List<PartitionState> states = createStates(
-                topic.getPolicy(),
+                topic.name(),
                 topic.config(),
                 topic.partitions(),
                 request.partitionCount() - currentCount,
@@ -153,7 +148,7 @@ final class TopicDecisions {
     }
 
     private List<PartitionState> createStates(
-            TopicPolicy policy,
+            String name,
             TopicConfig config,
             List<Partition> existingPartitions,
             int addedCount,
@@ -170,7 +165,8 @@ final class TopicDecisions {
         int maxPartitionCount = MetadataLimits.computeMaxPartitionCount(entry.getImage());
         int maxReplicaCount = MetadataLimits.computeMaxReplicaCount(entry.getImage());
         // Otherwise a cluster at its limit could have no consumer group.
-        if (!policy.internal() && (partitionCount > maxPartitionCount || replicaCount > maxReplicaCount)) {
+        if (!TopicPolicy.selectPolicy(name).internal()
+                && (partitionCount > maxPartitionCount || replicaCount > maxReplicaCount)) {
             throw new RequestException(
                     Errors.POLICY_VIOLATION,
                     "With %d more partitions the cluster would have %d partitions and %d replicas; the limits are %d and %d. Deleted topics count until they are purged%s"
@@ -182,11 +178,14 @@ final class TopicDecisions {
                                     maxReplicaCount,
                                     MetadataLimits.describeHeapLimit(entry.getImage())));
         }
+        int leaderEpoch = selectLeaderEpoch(name);
         return (assignments.isEmpty()
                         ? new ReplicaPlacer(entry.getImage(), load, existingPartitions)
                                 .placeReplicas(addedCount, replicationFactor)
                         : assignments)
-                .stream().map(replicas -> createState(replicas, config)).toList();
+                .stream()
+                        .map(replicas -> createState(replicas, config, leaderEpoch))
+                        .toList();
     }
 
     @SuppressWarnings("ReferenceEquality") // Unchanged parts of an image keep their identity.
@@ -243,7 +242,21 @@ final class TopicDecisions {
         }
     }
 
-    private PartitionState createState(List<Integer> replicas, TopicConfig config) {
+    /**
+     * Returns a leader epoch above those of the deleted topics that had {@code name}. Clients keep epochs by name: they ignore a
+     * leader with a lower one, and check their position only after a higher one.
+     */
+    private int selectLeaderEpoch(String name) {
+        int generation = entry.getImage().generation();
+        return entry.getImage().topics().values().stream()
+                .filter(topic -> topic.isDeleted() && topic.getOriginalName().equals(name))
+                .flatMap(topic -> topic.partitions().stream())
+                .mapToInt(partition -> partition.state().leaderEpoch() + 1)
+                .filter(leaderEpoch -> PartitionState.getGeneration(leaderEpoch) == generation)
+                .reduce(PartitionState.getFirstLeaderEpoch(generation), Math::max);
+    }
+
+    private PartitionState createState(List<Integer> replicas, TopicConfig config, int leaderEpoch) {
         List<Integer> isr = entry.filterActiveBrokers(replicas);
         int minIsrSize = Math.min(config.minIsrSize(), replicas.size());
         // Nothing is committed below the minimum, so an empty replica holds every committed record.
@@ -256,7 +269,7 @@ final class TopicDecisions {
                 List.of(),
                 List.of(),
                 isr.getFirst(),
-                PartitionState.getFirstLeaderEpoch(entry.getImage().generation()),
+                leaderEpoch,
                 0,
                 minIsrSize,
                 false,

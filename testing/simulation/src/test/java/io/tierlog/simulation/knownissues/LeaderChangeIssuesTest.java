@@ -73,7 +73,6 @@ class LeaderChangeIssuesTest extends KnownIssueFixture {
 
     /** librdkafka ignores metadata with a lower leader epoch than it has cached for the topic's name. */
     @Test
-    @ExpectedFailure("A re-created topic starts at leader epoch 0, so librdkafka keeps the leader of its predecessor")
     void lowersNoLeaderEpochWhenATopicIsCreatedAgain() {
         killBrokers(List.of(1));
         produceValue(orders, "second");
@@ -85,7 +84,7 @@ class LeaderChangeIssuesTest extends KnownIssueFixture {
         int leaderEpoch =
                 getState(createTopic("orders", LAST_BROKERS, REMOTE_ACK)).leaderEpoch();
 
-        assertPromise(() -> assertThat(leaderEpoch).isGreaterThanOrEqualTo(previousEpoch));
+        assertThat(leaderEpoch).isGreaterThan(previousEpoch);
     }
 
     @Test

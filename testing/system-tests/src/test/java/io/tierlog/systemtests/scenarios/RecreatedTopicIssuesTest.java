@@ -31,22 +31,31 @@ class RecreatedTopicIssuesTest {
     }
 
     @Test
-    @ExpectedFailure(
-            value = "A broker takes a position in the deleted topic for one in its successor",
-            timingDependent = true)
     void deliversTheFirstRecordOnABroker() throws Exception {
-        List<String> values = consumeRecreatedTopic("live");
+        assertThat(consumeRecreatedTopic("live", false)).containsExactly("new-0", "last");
+    }
+
+    @Test
+    @ExpectedFailure(
+            value =
+                    "The successor of a purged topic repeats its leader epochs, so a position in that topic seems valid",
+            timingDependent = true)
+    void deliversTheFirstRecordAfterAPurge() throws Exception {
+        List<String> values = consumeRecreatedTopic("purged", true);
 
         assertPromise(() -> assertThat(values).containsExactly("new-0", "last"));
     }
 
-    private static List<String> consumeRecreatedTopic(String topic) throws Exception {
+    private static List<String> consumeRecreatedTopic(String topic, boolean purges) throws Exception {
         TopicPartition partition = new TopicPartition(topic, 0);
         createTopic(partition, List.of("last"));
         try (var consumer = clients.createConsumer(Map.of("fetch.max.wait.ms", 100, "auto.offset.reset", "earliest"))) {
             consumer.assign(List.of(partition));
             assertThat(pollToLastValue(consumer)).hasSize(1);
             clients.getAdmin().deleteTopics(List.of(topic)).all().get();
+            if (purges) {
+                CLUSTER.runCommand("topic", "purge", "--topic", topic).requireSuccess();
+            }
             createTopic(partition, List.of("new-0", "last"));
             return pollToLastValue(consumer);
         }
