@@ -21,3 +21,15 @@ The first five rows are of e2076618, with `scripts/benchmark compare --systems t
 
 Windows of 8 s include the warm-up of the JIT compiler, so these figures do not replace those of `docs/performance.md`. Cold reads, offset commits, broker starts and
 transactions with `remote.ack.enable` were not measured.
+
+## The last fixes
+
+The fixes of slow stores, readers and re-created topics were measured against 84c7156e, with the same machine and the first command, and with the default `remote.ack.enable`.
+
+| Workload | 84c7156e | 3ee24aaa |
+|---|---|---|
+| `bulk`: MB/s | 245 (199 to 250) | 223 (213 to 223) |
+| `gateway` at 3,000 records/s: p99 to the consumer, ms | 177 (172 to 183) | 175 (170 to 180) |
+
+The median of `bulk` is 9% lower, but inside the earlier range; sizing tail objects by the store's rate would be the likely cause. An earlier series of the same runs printed neither figure.
+Fetches from readers were not measured. Nor were the four later changes, of which the reset of the rate after a small tail object is on the write path.
