@@ -8,5 +8,5 @@
 - **Fix.** The partitions of a new topic, and those added later, start above the highest leader epoch of the deleted topics that had its name. Two places treat a generation's first epoch specially, and both only omit a wait for it.
 - **Tests.** `LeaderChangeIssuesTest.lowersNoLeaderEpochWhenATopicIsCreatedAgain` and `RecreatedTopicIssuesTest.deliversTheFirstRecordOnABroker` were expected failures.
 - **Cost.** The first commit of such a partition waits until the controllers have recorded its epoch, as after an election. Each creation of a topic or of partitions visits every topic once more. Neither was timed.
-- **What remains.** The metadata has no trace of a purged topic, so its successor starts at the first epoch; `deliversTheFirstRecordAfterAPurge` is expected to fail. An undeleted topic can have lower epochs than a successor that
-  had its name meanwhile. Readers, KafkaJS and librdkafka before 2.1 use no epochs.
+- **What remains.** The metadata has no trace of a purged topic, so its successor starts at the first epoch; `deliversTheFirstRecordAfterAPurge` is expected to fail. An undelete has [its own fix](bug-undeleted-topic-repeats-leader-epoch.md).
+  Readers, KafkaJS and librdkafka before 2.1 use no epochs.

@@ -6,6 +6,7 @@ import io.tierlog.metadata.DeletedTopicName;
 import io.tierlog.metadata.HiddenRange;
 import io.tierlog.metadata.MetadataRecord;
 import io.tierlog.metadata.Partition;
+import io.tierlog.metadata.PartitionState;
 import io.tierlog.metadata.PreviousRetention;
 import io.tierlog.metadata.RemoteLog;
 import io.tierlog.metadata.RetentionLimits;
@@ -78,7 +79,34 @@ final class DeletionDecisions {
         if (!name.equals(topic.getOriginalName())) {
             startNewSequences(topic);
         }
+        raiseLeaderEpochs(entry.requireTopic(topic.topicId()), selectLeaderEpoch(name));
         recordNameReuse(name);
+    }
+
+    /**
+     * Returns a leader epoch above those of the deleted topics that had {@code name}. Clients keep epochs by name: they ignore a
+     * leader with a lower one, and check their position only after a higher one.
+     */
+    int selectLeaderEpoch(String name) {
+        int generation = entry.getImage().generation();
+        return entry.getImage().topics().values().stream()
+                .filter(topic -> topic.isDeleted() && topic.getOriginalName().equals(name))
+                .flatMap(topic -> topic.partitions().stream())
+                .mapToInt(partition -> partition.state().leaderEpoch() + 1)
+                .filter(leaderEpoch -> PartitionState.getGeneration(leaderEpoch) == generation)
+                .reduce(PartitionState.getFirstLeaderEpoch(generation), Math::max);
+    }
+
+    private void raiseLeaderEpochs(Topic topic, int minLeaderEpoch) {
+        for (int index = 0; index < topic.partitions().size(); index++) {
+            Partition partition = topic.partitions().get(index);
+            if (partition.state().hasWritableLeader() && partition.state().leaderEpoch() < minLeaderEpoch) {
+                PartitionId partitionId = new PartitionId(topic.topicId(), index);
+                PartitionChange change = new PartitionChange(partitionId, partition);
+                change.reelectLeader(minLeaderEpoch);
+                entry.addRecord(new MetadataRecord.PartitionChanged(partitionId, change.buildNextState()));
+            }
+        }
     }
 
     /** Clients count sequences by name, so the last deleted topic that had {@code name} is a new topic for them if it returns. */

@@ -182,6 +182,12 @@ final class PartitionChange {
         resetEpoch = leaderEpoch;
     }
 
+    /** Gives the current leader a new epoch of at least {@code minLeaderEpoch}. */
+    void reelectLeader(int minLeaderEpoch) {
+        electLeader(leaderId);
+        leaderEpoch = Math.max(leaderEpoch, minLeaderEpoch);
+    }
+
     /** Ends the wait for a complete log. The chosen broker becomes a replica, until the ISR can do without it. */
     void startRecovery(TailRecovery newRecovery) {
         discardEligibility();

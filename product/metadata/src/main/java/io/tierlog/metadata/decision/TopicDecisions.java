@@ -178,7 +178,7 @@ final class TopicDecisions {
                                     maxReplicaCount,
                                     MetadataLimits.describeHeapLimit(entry.getImage())));
         }
-        int leaderEpoch = selectLeaderEpoch(name);
+        int leaderEpoch = deletions.selectLeaderEpoch(name);
         return (assignments.isEmpty()
                         ? new ReplicaPlacer(entry.getImage(), load, existingPartitions)
                                 .placeReplicas(addedCount, replicationFactor)
@@ -240,20 +240,6 @@ final class TopicDecisions {
                         "No broker of the assignment %s is active".formatted(replicas));
             }
         }
-    }
-
-    /**
-     * Returns a leader epoch above those of the deleted topics that had {@code name}. Clients keep epochs by name: they ignore a
-     * leader with a lower one, and check their position only after a higher one.
-     */
-    private int selectLeaderEpoch(String name) {
-        int generation = entry.getImage().generation();
-        return entry.getImage().topics().values().stream()
-                .filter(topic -> topic.isDeleted() && topic.getOriginalName().equals(name))
-                .flatMap(topic -> topic.partitions().stream())
-                .mapToInt(partition -> partition.state().leaderEpoch() + 1)
-                .filter(leaderEpoch -> PartitionState.getGeneration(leaderEpoch) == generation)
-                .reduce(PartitionState.getFirstLeaderEpoch(generation), Math::max);
     }
 
     private PartitionState createState(List<Integer> replicas, TopicConfig config, int leaderEpoch) {

@@ -88,6 +88,22 @@ class LeaderChangeIssuesTest extends KnownIssueFixture {
     }
 
     @Test
+    void raisesTheLeaderEpochOfAnUndeletedTopicAboveThatOfItsSuccessor() {
+        sendToController(new ControllerRequest.DeleteTopic(orders.topicId()));
+        PartitionId successor = createTopic("orders", List.of(4, 2, 3), REMOTE_ACK);
+        killBrokers(List.of(4));
+        produceValue(successor, "other");
+        int successorEpoch = getState(successor).leaderEpoch();
+        sendToController(new ControllerRequest.DeleteTopic(successor.topicId()));
+
+        sendToController(new ControllerRequest.UndeleteTopic(orders.topicId(), "orders"));
+
+        produceValue(orders, "second");
+        assertThat(getState(orders).leaderEpoch()).isGreaterThan(successorEpoch);
+        assertThat(consumeValues(orders)).containsValue("second").doesNotContainValue("other");
+    }
+
+    @Test
     @ExpectedFailure("A new coordinator lacks the digests of failed commits, so a retry replaces a later commit")
     void keepsALaterCommitAfterTheRetryOfAFailedOne() {
         PartitionId offsetsPartition = createOffsetsTopic();

@@ -7,8 +7,6 @@ import io.tierlog.systemtests.harness.Conditions;
 import io.tierlog.systemtests.harness.SecuredCluster;
 import io.tierlog.systemtests.harness.TestCluster;
 import io.tierlog.systemtests.protocol.RawConnection;
-import java.io.EOFException;
-import java.net.SocketException;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
@@ -22,8 +20,6 @@ import org.apache.kafka.common.message.CreateAclsRequestData;
 import org.apache.kafka.common.message.CreateAclsResponseData;
 import org.apache.kafka.common.message.DeleteAclsRequestData;
 import org.apache.kafka.common.message.DeleteAclsResponseData;
-import org.apache.kafka.common.message.DescribeClusterRequestData;
-import org.apache.kafka.common.message.DescribeClusterResponseData;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.CreateAclsRequest;
 import org.apache.kafka.common.requests.DeleteAclsRequest;
@@ -37,7 +33,6 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 class SupersededGrantTest {
     private static final NodeName BROKER = NodeName.nameBroker(1);
     private static final Duration CLIENT_TIMEOUT = Duration.ofSeconds(3);
-    private static final int MAX_ATTEMPT_COUNT = 5;
     private static final AclBinding ABSENT = createGrant("absent");
     private static final AclBinding REVOKED = createGrant("revoked");
     private static final AclBinding UNRELATED = createGrant("unrelated");
@@ -48,27 +43,6 @@ class SupersededGrantTest {
     @Test
     void refusesOnlyTheDelayedGrantThatARevocationMatches() throws Exception {
         SecuredCluster secured = SecuredCluster.start(cluster);
-        for (int attempt = 1; !checkDelayedRequests(secured); attempt++) {
-            assertThat(attempt).as("attempts with a closed connection").isLessThan(MAX_ATTEMPT_COUNT);
-            Conditions.waitUntil("the broker no longer redirects its clients", () -> {
-                try (RawConnection probe = secured.openSession(SecuredCluster.SUPER_USER_NAME)) {
-                    DescribeClusterResponseData response = probe.call(new DescribeClusterRequestData(), 0);
-                    return response.errorCode() == Errors.NONE.code()
-                            && response.brokers().size() == 2;
-                }
-            });
-        }
-        Admin admin = secured.clients().getAdmin();
-        Conditions.waitUntil(
-                "only the unrelated grant is listed",
-                () -> List.copyOf(admin.describeAcls(AclBindingFilter.ANY)
-                                .values()
-                                .get())
-                        .equals(List.of(UNRELATED)));
-    }
-
-    /** Returns false if the resumed broker closes the connection instead of responding, as it does while its image is outdated. */
-    private boolean checkDelayedRequests(SecuredCluster secured) throws Exception {
         try (RawConnection delayed = secured.openSession(SecuredCluster.SUPER_USER_NAME);
                 RawConnection current = secured.openSession(NodeName.nameBroker(2), SecuredCluster.SUPER_USER_NAME)) {
             cluster.pauseNodes(BROKER);
@@ -85,28 +59,25 @@ class SupersededGrantTest {
                 assertThat(revocation.filterResults())
                         .extracting(result -> Errors.forCode(result.errorCode()))
                         .containsExactly(Errors.NONE, Errors.NONE);
-                // An earlier attempt must not have created the revoked grant.
-                assertThat(revocation.filterResults())
-                        .allSatisfy(result -> assertThat(result.matchingAcls()).isEmpty());
             } finally {
                 cluster.resumeNodes(BROKER);
             }
 
-            DeleteAclsResponseData removal;
-            CreateAclsResponseData grants;
-            try {
-                removal = delayed.receiveResponse();
-                grants = delayed.receiveResponse();
-            } catch (EOFException | SocketException closure) {
-                return false;
-            }
+            DeleteAclsResponseData removal = delayed.receiveResponse();
+            CreateAclsResponseData grants = delayed.receiveResponse();
 
             assertThat(removal.filterResults().getFirst().errorCode()).isZero();
             assertThat(grants.results())
                     .extracting(result -> Errors.forCode(result.errorCode()))
                     .containsExactly(Errors.NOT_CONTROLLER, Errors.NONE);
-            return true;
         }
+        Admin admin = secured.clients().getAdmin();
+        Conditions.waitUntil(
+                "only the unrelated grant is listed",
+                () -> List.copyOf(admin.describeAcls(AclBindingFilter.ANY)
+                                .values()
+                                .get())
+                        .equals(List.of(UNRELATED)));
     }
 
     private static DeleteAclsRequestData createDeletion(AclBinding... bindings) {
