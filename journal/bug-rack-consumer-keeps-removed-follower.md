@@ -16,6 +16,6 @@ No redirect back can work. A follower that is down cannot answer, and no respons
 - **Fix.** `FetchHandler` allows a redirect only if every partition of the request has a leader epoch, and the redirect back to the leader is removed. The epoch separates the clients well:
   librdkafka 2.1.0 began both to send it and to leave a follower after an error or a disconnection. A follower still serves a fetch without an epoch, since a leader of an earlier build can redirect to it during an upgrade.
 - **Tests.** In `RackConsumerIssuesTest`, a killed follower stalled kcat and KafkaJS before the fix, and so did the stop of the leader after a reassignment; confluent-kafka passed before too.
-  `ReplicaOperationsTest.servesAConsumerFromTheFollowerInItsRack` checks which fetches are redirected. `RackRedirectTest` was removed with the code that it tested.
+  `ReplicaOperationsTest.servesAConsumerFromTheFollowerInItsRack` checks which fetches are redirected. `RackRedirectTest` covers fetches at followers and outside the ISR.
   A running follower outside the ISR has no test of its own, because these clients no longer reach any follower.
 - **Cost.** kcat with librdkafka before 2.1 and KafkaJS read from the leader despite their rack, as with Kafka's default replica selector. That is traffic between racks.

@@ -9,4 +9,4 @@
 - **Tests.** `ReaderTest.deliversTheFirstRecordsOfARecreatedTopicToAnOpenConsumer` and `validatesAPositionWhenItsPartitionHasALeaderAgain` failed without the check. The tester's script now delivers all 150 records.
 - **Cost.** Each fetch with such a position waits for the leader, for at most 2 s.
 - **What remains.** A position that the new topic has reached before the consumer's next fetch is not recognized as the old topic's, since readers have no leader epochs. `deliversTheFirstRecordOfARecreatedTopicThatHasPassedThePosition` is expected to fail.
-- **On brokers.** A Java consumer with `assign()` skips such records there too; `RecreatedTopicIssuesTest.deliversTheFirstRecordOnABroker` is expected to fail. No fix was attempted, and Kafka was not compared.
+- **On brokers.** A Java consumer skipped such records there too. That is [fixed](bug-librdkafka-keeps-leader-of-deleted-topic.md), except after a purge.

@@ -8,7 +8,7 @@
 - **Fix.** A stream lists such an extent for two more minutes, twice the longest pause between snapshots, so the recovery replays the segment's records. If a hole remains, it counts as an unreadable tail object:
   the preview names it, the recovery stops, and `--skip-unreadable` keeps the later records for `partition export`.
   Serving them above a gap was rejected, from the code: without a segment's footer, an abort marker in the hole is unknown, and the producer's next commit would expose the aborted records.
-- **Test.** Both tests of `LostNewestSegmentTest` fail without the fix. `SimulatedTailTest.replaysTheTailObjectsAboveAHoleInTheSegments` removes tail objects that their stream now still lists, so its operator adds `--skip-unreadable`; it expects the same gaps.
+- **Test.** The first two tests of `LostNewestSegmentTest` fail without the fix. `SimulatedTailTest.replaysTheTailObjectsAboveAHoleInTheSegments` removes tail objects that their stream now still lists, so its operator adds `--skip-unreadable`; it expects the same gaps.
 - **Cost.** One entry in each tail object for each partition that has become idle in the last two minutes.
 - **What remains.** After two minutes without a snapshot, the segment's own records are lost with it, even if their tail objects exist. A recovery does not read the footer again; a second `restore` does.
 - **Expected to fail.** `LostNewestSegmentTest.replaysTheRecordsOfTheSegmentAfterALongSnapshotOutage`.

@@ -109,6 +109,7 @@ class ConnectionOrderTest {
         broker.fixedConnectionNanos = oldConnectionNanos;
 
         assertThat(broker.awaitRefusal(producer.sendEnd(false))).isEqualTo(Errors.NETWORK_EXCEPTION);
+        assertThat(broker.awaitRefusal(producer.sendEnd(true))).isEqualTo(Errors.NETWORK_EXCEPTION);
     }
 
     @Test
