@@ -10,11 +10,14 @@ final class UploadRate {
     /** The size limit after an idle period, when the rate is unknown. */
     private static final long MIN_OBJECT_BYTES = 512 << 10;
 
-    /** The duration of a smaller object is mostly latency, and shows that no backlog waits. It resets the rate and the limit. */
+    /** The duration of a smaller object is mostly latency, and so proves no low rate and raises no limit. */
     private static final long MIN_SAMPLE_BYTES = 64 << 10;
 
     /** Well below the clients' request timeouts, and so far above a store's latency that the limit grows quickly. */
     private static final long TARGET_DURATION_NANOS = Duration.ofSeconds(8).toNanos();
+
+    /** A small object that is stored faster shows an idle store, whose rate may have changed. A slower one may wait behind hedges. */
+    private static final long MAX_IDLE_DURATION_NANOS = Duration.ofMillis(500).toNanos();
 
     private final long maxObjectBytes;
     private long objectBytes;
@@ -30,10 +33,12 @@ final class UploadRate {
     void recordUpload(int sizeBytes, long durationNanos) {
         double sampleNanosPerByte = (double) Math.max(1, durationNanos) / sizeBytes;
         boolean isSample = sizeBytes >= MIN_SAMPLE_BYTES;
-        // One slow object may have met a high latency, which the next and larger one does not multiply.
-        nanosPerByte = isSample ? Math.min(previousSampleNanosPerByte, sampleNanosPerByte) : 0;
         if (isSample) {
+            // One slow object may have met a high latency, which the next and larger one does not multiply.
+            nanosPerByte = Math.min(previousSampleNanosPerByte, sampleNanosPerByte);
             previousSampleNanosPerByte = sampleNanosPerByte;
+        } else if (durationNanos < MAX_IDLE_DURATION_NANOS) {
+            nanosPerByte = 0;
         }
         long targetBytes = isSample ? (long) (TARGET_DURATION_NANOS / sampleNanosPerByte) : 0;
         objectBytes = Math.min(Math.max(MIN_OBJECT_BYTES, targetBytes), maxObjectBytes);
@@ -44,7 +49,7 @@ final class UploadRate {
         return objectBytes;
     }
 
-    /** Returns twice the expected duration of an attempt with {@code sizeBytes}, or 0 unless the previous object was large. */
+    /** Returns twice the expected duration of an attempt with {@code sizeBytes}, or 0 if the rate is unknown. */
     long computeTransferNanos(int sizeBytes) {
         return (long) (2 * nanosPerByte * sizeBytes);
     }

@@ -48,6 +48,16 @@ class UploadRateTest {
         assertThat(rate.computeTransferNanos(900_000)).isZero();
     }
 
+    @Test
+    void keepsALowRateAfterASmallObjectThatWasSlow() {
+        UploadRate rate = new UploadRate(64 << 20);
+        rate.recordUpload(900_000, Duration.ofSeconds(9).toNanos());
+
+        rate.recordUpload(1_000, Duration.ofSeconds(3).toNanos());
+
+        assertThat(Duration.ofNanos(rate.computeTransferNanos(900_000))).hasSeconds(18);
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {1_000, 60_000, 70_000, 200_000, 4_000_000})
     void raisesTheSizeLimitOnlyTogetherWithTheHedgeDelay(int sizeBytes) {

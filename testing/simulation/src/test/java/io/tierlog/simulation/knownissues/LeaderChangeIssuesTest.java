@@ -88,6 +88,22 @@ class LeaderChangeIssuesTest extends KnownIssueFixture {
     }
 
     @Test
+    @ExpectedFailure("The metadata lacks the former name of a topic that was undeleted under another one")
+    void lowersNoLeaderEpochWhenTheFormerNameOfAnUndeletedTopicIsUsed() {
+        killBrokers(List.of(1));
+        produceValue(orders, "second");
+        int previousEpoch = getState(orders).leaderEpoch();
+        startBrokers(List.of(1));
+        sendToController(new ControllerRequest.DeleteTopic(orders.topicId()));
+        sendToController(new ControllerRequest.UndeleteTopic(orders.topicId(), "archive"));
+
+        int leaderEpoch =
+                getState(createTopic("orders", LAST_BROKERS, REMOTE_ACK)).leaderEpoch();
+
+        assertPromise(() -> assertThat(leaderEpoch).isGreaterThan(previousEpoch));
+    }
+
+    @Test
     void raisesTheLeaderEpochOfAnUndeletedTopicAboveThatOfItsSuccessor() {
         sendToController(new ControllerRequest.DeleteTopic(orders.topicId()));
         PartitionId successor = createTopic("orders", List.of(4, 2, 3), REMOTE_ACK);

@@ -1,0 +1,27 @@
+# The last long runs
+
+All ran on one machine with 32 cores, beside other work, at load averages of 70 to 390.
+
+## Histories
+
+An independent tester (a model) recorded two overlapping runs of 17 minutes on f43b1b27, each with 4 brokers, 3 controllers and a reader, and checked them with checkers that are not part of the project.
+They had 105 faults, among them 3 losses of all broker disks, 2 lost sites and 11 drains; 606,389 acknowledged records, 4,169 committed transactions and 25,236 offset commits.
+
+No acknowledged record was lost, duplicated or changed. A restarted reader's latest or stable offset decreased 69 times during a recovery, which is a known issue, and 29 stalls of 120 to 128 s fell within one
+loss of the site. TLS, purges, damaged disks and the time bounds of failovers were not checked. The later changes to the product had no such run.
+
+Not examined: with 3% store errors, a controller once reported a snapshot as missing that nobody else had deleted; and a removed controller logs its end as a fatal error.
+
+Six of the project's own history tests reported `NO_PROGRESS`, of up to 208 s and mostly in the KIP-848 group, when the whole suite ran beside that load. They had no other violation.
+Two of them then passed on nine cores, with a longest stall of 53 s. The tests were not changed.
+
+## Simulator
+
+No seed failed, but no commit has passed 100,000.
+
+| Commit | Seeds |
+|---|---|
+| 84c7156e | 10,000 to 23,999 |
+| 41079cb4 | 0 to 3,999 |
+| e741e798 | 0 to 5,199 |
+| 6fbbc294 | 0 to 6,399 |
