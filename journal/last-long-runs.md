@@ -24,4 +24,8 @@ No seed failed, but no commit has passed 100,000.
 | 84c7156e | 10,000 to 23,999 |
 | 41079cb4 | 0 to 3,999 |
 | e741e798 | 0 to 5,199 |
-| 6fbbc294 | 0 to 6,399 |
+| 00320f1b | 0 to 6,399 |
+
+## Fuzzing
+
+After [the second hour](fuzzers-after-fixes.md), the request to change ACLs got a filter. The fuzzer `controller-wire` then passed another hour on 31c9baa1.
