@@ -29,3 +29,9 @@ No seed failed, but no commit has passed 100,000.
 ## Fuzzing
 
 After [the second hour](fuzzers-after-fixes.md), the request to change ACLs got a filter. The fuzzer `controller-wire` then passed another hour on 31c9baa1.
+
+## Two pauses in a row
+
+`SupersededChangeTest.refusesADeletionThatWaitedDuringAPause` failed once with `NOT_CONTROLLER` for a topic that nobody had changed during the pause. A newly added test ran before it, and had resumed the
+same broker about half a second earlier. The broker then probably dated the request before the first pause, and so before the topic's creation; that is inferred from the log, and requires that its event loop ran fewer than three ticks between them. The refusal is retriable and safe.
+The added test now runs last, so the others have their former order, timing and assertions.

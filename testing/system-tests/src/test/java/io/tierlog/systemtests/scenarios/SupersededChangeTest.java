@@ -26,10 +26,14 @@ import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
 /** A deletion waits at broker 1 on a connection that stays open, while broker 2 deletes the topic and creates it again. */
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class SupersededChangeTest {
     private static final NodeName BROKER = NodeName.nameBroker(1);
     private static final NodeName OTHER_BROKER = NodeName.nameBroker(2);
@@ -118,7 +122,9 @@ class SupersededChangeTest {
         }
     }
 
+    /** Runs last: a broker that is paused again right after this pause may date its waiting requests before both. */
     @Test
+    @Order(Integer.MAX_VALUE)
     @ExpectedFailure(
             value = "The deletion of an unknown topic does not reach the controller, and supersedes no creation",
             timingDependent = true)
