@@ -48,7 +48,7 @@ public final class ShardTail {
         boolean hasNewCommits = newImage.committedLogs() != image.committedLogs();
         image = newImage;
         if (hasNewCommits) {
-            List.copyOf(activeCursors).forEach(TailCursor::updateWitnessedOffset);
+            updateWitnessedOffsets();
         }
     }
 
@@ -83,6 +83,10 @@ public final class ShardTail {
         return loop;
     }
 
+    long getMonotonicNanos() {
+        return resources.clock().getMonotonicNanos();
+    }
+
     /** Returns when the oldest record that is not in the bucket was committed. Thread-safe. */
     OptionalLong getOldestCommitNanos() {
         return oldestCommitNanos;
@@ -111,7 +115,7 @@ public final class ShardTail {
 
     /** Notes a commit of {@code cursor} that is {@code ageNanos} old, and returns its time. */
     long activateCursor(TailCursor cursor, long ageNanos) {
-        long commitNanos = resources.clock().getMonotonicNanos() - ageNanos;
+        long commitNanos = getMonotonicNanos() - ageNanos;
         activeCursors.add(cursor);
         if (oldestCommitNanos.isEmpty()) {
             oldestCommitNanos = OptionalLong.of(commitNanos);
@@ -163,6 +167,8 @@ public final class ShardTail {
         urgentCursors.clear();
         if (!urgentOnly) {
             updateCommitMarks();
+            // An upload becomes overdue without any event.
+            updateWitnessedOffsets();
             queue.addAll(activeCursors);
         }
         return new TailCollection(loop, resources, queue, maxBytes, this::deferCursor).collectBlocks();
@@ -191,6 +197,10 @@ public final class ShardTail {
         if (activeCursors.contains(cursor)) {
             activeCursors.addLast(cursor);
         }
+    }
+
+    private void updateWitnessedOffsets() {
+        List.copyOf(activeCursors).forEach(TailCursor::updateWitnessedOffset);
     }
 
     private void updateCommitMarks() {

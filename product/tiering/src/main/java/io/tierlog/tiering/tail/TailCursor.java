@@ -19,6 +19,9 @@ public final class TailCursor {
 
     private static final long SESSION_TIMEOUT_NANOS = Duration.ofSeconds(3).toNanos();
 
+    /** Until a commit has been missing from the bucket for this long, fetches wait for its upload. */
+    private static final long MAX_UPLOAD_WAIT_NANOS = Duration.ofSeconds(5).toNanos();
+
     /** The records below {@code endOffset} that no earlier mark has were committed at or after {@code commitNanos}. */
     private record CommitMark(long endOffset, long commitNanos) {}
 
@@ -213,17 +216,31 @@ public final class TailCursor {
         }
     }
 
-    /** The bucket and the metadata log each suffice, so fetches go on while one of them is unavailable. */
+    /**
+     * Fetches go on while either the bucket or the metadata log is unavailable. The metadata log keeps only the offset, and not
+     * the record, so it suffices only while the uploads are overdue.
+     */
     void updateWitnessedOffset() {
         if (!remoteAckEnabled) {
             return;
         }
+        long committedEndOffset = shard.getCommittedEndOffset(log.getPartitionId());
         long offset = Math.max(
-                shard.getCommittedEndOffset(log.getPartitionId()), isInBucket(storedEndOffset) ? storedEndOffset : 0);
+                isUploadOverdue() ? committedEndOffset : Math.min(committedEndOffset, storedEndOffset),
+                isInBucket(storedEndOffset) ? storedEndOffset : 0);
         if (offset > log.getWitnessedEndOffset()) {
             log.advanceWitnessedEndOffset(offset);
             witnessListener.run();
         }
+    }
+
+    private boolean isUploadOverdue() {
+        for (CommitMark mark : marks) {
+            if (!isStored(mark.endOffset())) {
+                return shard.getMonotonicNanos() - mark.commitNanos() >= MAX_UPLOAD_WAIT_NANOS;
+            }
+        }
+        return false;
     }
 
     private void requestUploadForFetches() {

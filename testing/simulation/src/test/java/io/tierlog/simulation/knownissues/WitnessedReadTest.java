@@ -20,7 +20,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** With {@code remote.ack.enable}, a replica serves a record once the bucket or the metadata log has its offset. Broker 1 leads. */
+/** With {@code remote.ack.enable}, a replica serves a record once the bucket has it or, after 5 s without that, the metadata log has its offset. Broker 1 leads. */
 class WitnessedReadTest extends KnownIssueFixture {
     private PartitionId orders;
 
@@ -37,15 +37,68 @@ class WitnessedReadTest extends KnownIssueFixture {
     void wakesAFetchWithinTwoPutsWithoutAQuorum(int brokerId) {
         cluster.getControllers().getNodes().forEach(SimulatedNode::crash);
 
-        assertThat(measureRead(brokerId)).isLessThan(Duration.ofMillis(150));
+        assertThat(measureRead(brokerId, 1)).isLessThan(Duration.ofMillis(150));
     }
 
     @ParameterizedTest
     @ValueSource(ints = {1, 2})
     void wakesAFetchWithinASecondInAStoreOutage(int brokerId) {
-        store.setOutage(true);
+        beginStoreOutage(brokerId);
 
-        assertThat(measureRead(brokerId)).isLessThan(Duration.ofSeconds(1));
+        assertThat(measureRead(brokerId, 2)).isLessThan(Duration.ofSeconds(1));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void losesNoRecordThatWasReadWhileItsPutWasRetried(int brokerId) {
+        store.setOutage(true);
+        simulation.await(sendBatch(cluster.connectToBroker(1), orders, createBatch("second"), false));
+        runForSeconds(4);
+        Map<Long, String> readValues = fetchFrom(brokerId, 0);
+
+        eraseBrokers(FIRST_BROKERS);
+        recoverPartitions();
+
+        assertThat(consumeValues(orders)).containsAllEntriesOf(readValues);
+    }
+
+    @Test
+    void listsNoOffsetWhileItsPutIsRetried() {
+        store.setOutage(true);
+        simulation.await(sendBatch(cluster.connectToBroker(1), orders, createBatch("second"), false));
+
+        CompletableFuture<Long> offset = listOffset(ListOffsetsRequest.LATEST_TIMESTAMP);
+        runForSeconds(4);
+        assertThat(offset).isNotDone();
+        runForSeconds(2);
+
+        assertThat(offset).isCompletedWithValue(2L);
+    }
+
+    /** The leader waits for a snapshot, and has not learned from its predecessor what was witnessed. */
+    @Test
+    void servesStoredRecordsAfterARestartInAStoreOutage() {
+        runForSeconds(5);
+        store.setOutage(true);
+        killBrokers(List.of(2));
+        startBrokers(List.of(2));
+        runForSeconds(10);
+        killBrokers(List.of(1));
+        simulation.runUntil(() -> getState(orders).leaderId() > 1);
+
+        assertThat(consumeValues(orders)).containsOnlyKeys(0L);
+    }
+
+    @Test
+    @ExpectedFailure("An unacknowledged record that was read during a store outage is lost with every disk")
+    void losesNoRecordThatWasReadInAStoreOutage() {
+        beginStoreOutage(1);
+
+        eraseBrokers(FIRST_BROKERS);
+        recoverPartitions();
+
+        Map<Long, String> values = consumeValues(orders);
+        ExpectedFailures.assertPromise(() -> assertThat(values).containsKey(1L));
     }
 
     @ParameterizedTest
@@ -54,7 +107,7 @@ class WitnessedReadTest extends KnownIssueFixture {
         cluster.getControllers().getNodes().forEach(SimulatedNode::crash);
         store.setOutage(true);
         simulation.await(sendBatch(cluster.connectToBroker(1), orders, createBatch("second"), false));
-        runForSeconds(2);
+        runForSeconds(8);
         assertThat(fetchFrom(brokerId, 0)).containsOnlyKeys(0L);
         assertThat(fetchFrom(brokerId, 1)).isEmpty();
 
@@ -73,10 +126,8 @@ class WitnessedReadTest extends KnownIssueFixture {
         simulation.await(sendBatch(cluster.connectToBroker(1), orders, batch, false));
         runForSeconds(1);
 
-        CompletableFuture<Long> offset = cluster.connectToBroker(1)
-                .callBroker(service -> service.listOffset(orders, -1, timestamp, 30_000), Duration.ofSeconds(30))
-                .thenApply(listed -> listed.offset());
-        runForSeconds(2);
+        CompletableFuture<Long> offset = listOffset(timestamp);
+        runForSeconds(8);
         assertThat(offset).isNotDone();
         store.clearFaults();
 
@@ -90,8 +141,7 @@ class WitnessedReadTest extends KnownIssueFixture {
         List<SimulatedDisk.Snapshot> oldDisks = FIRST_BROKERS.stream()
                 .map(brokerId -> getNode(brokerId).getDisk().takeSnapshot())
                 .toList();
-        store.setOutage(true);
-        measureRead(1);
+        beginStoreOutage(1);
         killBrokers(FIRST_BROKERS);
         FIRST_BROKERS.forEach(brokerId -> getNode(brokerId).getDisk().restoreSnapshot(oldDisks.get(brokerId - 1)));
         restoreControllers();
@@ -101,11 +151,25 @@ class WitnessedReadTest extends KnownIssueFixture {
         ExpectedFailures.assertPromise(() -> assertThat(offset).isGreaterThan(1));
     }
 
-    /** Writes with {@code acks=1}, so that no producer waits for the bucket. */
-    private Duration measureRead(int brokerId) {
-        long startNanos = simulation.getNowNanos();
+    /** Writes offset 1 at the start of an outage, and reads it 5.5 s later. */
+    private void beginStoreOutage(int brokerId) {
+        store.setOutage(true);
         sendBatch(cluster.connectToBroker(1), orders, createBatch("second"), false);
-        assertThat(fetchFrom(brokerId, 1)).containsOnlyKeys(1L);
+        simulation.runFor(Duration.ofMillis(5_500));
+        assertThat(fetchFrom(brokerId, 0)).containsOnlyKeys(0L, 1L);
+    }
+
+    private CompletableFuture<Long> listOffset(long timestamp) {
+        return cluster.connectToBroker(1)
+                .callBroker(service -> service.listOffset(orders, -1, timestamp, 30_000), Duration.ofSeconds(30))
+                .thenApply(listed -> listed.offset());
+    }
+
+    /** Writes {@code offset} with {@code acks=1}, so that no producer waits for the bucket. */
+    private Duration measureRead(int brokerId, long offset) {
+        long startNanos = simulation.getNowNanos();
+        sendBatch(cluster.connectToBroker(1), orders, createBatch("next"), false);
+        assertThat(fetchFrom(brokerId, offset)).containsOnlyKeys(offset);
         return Duration.ofNanos(simulation.getNowNanos() - startNanos);
     }
 
