@@ -20,5 +20,5 @@ it rolls back such a topic. The tester's script stopped in its set-up, because i
 **Cost.** A live consumer gets a record when its producer gets the acknowledgement, one to two PUTs later than before. On a slow or failed store the metadata log bounds that delay: under 1 s in the simulator.
 If both fail, new records are not served. An `acks=1` producer causes as many PUTs as one with `acks=all`.
 
-**What remains.** A record that only the metadata log has witnessed can still be lost with every disk, but in a reported gap. A restore does not have the latest high watermarks.
+**What remains.** A record that only the metadata log has witnessed can still be lost with every disk, but in a reported gap; [a later fix](bug-read-record-is-lost-on-working-store.md) limits that to overdue uploads. A restore does not have the latest high watermarks.
 Topics without the setting are unchanged: `reusesNoOffsetAfterEveryDiskIsRolledBack` stays an expected failure.

@@ -9,6 +9,11 @@
   </parent>
   <artifactId>tierlog-system-tests</artifactId>
 
+  <properties>
+    <!-- Each test class runs a cluster of seven JVMs: one class at a time per four cores. -->
+    <system.test.fork.count>0.25C</system.test.fork.count>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>io.tierlog</groupId>
@@ -39,8 +44,7 @@
       <plugin>
         <artifactId>maven-surefire-plugin</artifactId>
         <configuration>
-          <!-- Each test class runs a cluster of seven JVMs: one class at a time per four cores. -->
-          <forkCount>0.25C</forkCount>
+          <forkCount>${system.test.fork.count}</forkCount>
           <!-- The selection of scripts/test. scripts/test-system replaces it with all classes. -->
           <includes>
             <include>MainJobTest</include>
