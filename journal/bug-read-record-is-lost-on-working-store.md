@@ -7,7 +7,7 @@ The manual allowed that only during a store outage.
 
 **Cause.** A record became readable when [either](bug-read-offset-is-reused.md) the bucket had it or the metadata log had its offset. The two raced also on a working store. The periodic report of the high watermark
 won whenever it fell within a PUT or its retry, and the metadata log does not hold the record. The test had passed before because few erasures fall between such a report and the end of the PUT.
-CI's node logs were not available; the scripted tests below show this sequence.
+CI's node logs were not available. The script of an independent tester (a model) shows this sequence on real processes: five records that were read during failing PUTs were lost before the fix, and none was served after it.
 
 **Fix.** The metadata log suffices only while the partition's oldest commit has been missing from the bucket for 5 s, the time after which writes are refused. Offsets that the metadata shows to be stored need no wait, so a new leader serves them also in an outage.
 

@@ -30,6 +30,7 @@ public final class TailCursor {
     private final int leaderEpoch;
     private final LongConsumer segmentCloser;
     private final Runnable witnessListener;
+    private final long openNanos;
     private final ArrayDeque<CommitMark> marks = new ArrayDeque<>(0);
     private Runnable listener = () -> {};
     private RemoteLog remoteLog;
@@ -68,6 +69,7 @@ public final class TailCursor {
         this.segmentCloser = segmentCloser;
         this.witnessListener = witnessListener;
         this.requiredRound = requiredRound;
+        this.openNanos = shard.getMonotonicNanos();
         // After an unnoticed rollback of every disk, this log may have other records below the confirmed end.
         LocalSegment segment = log.findSegment(confirmedEnd.endOffset() - 1);
         boolean isInLog = segment != null && segment.getEpoch() == confirmedEnd.epoch();
@@ -234,10 +236,12 @@ public final class TailCursor {
         }
     }
 
+    /** Counts only this leadership: an earlier commit may be stored without a report, or have had no leader to upload it. */
     private boolean isUploadOverdue() {
         for (CommitMark mark : marks) {
             if (!isStored(mark.endOffset())) {
-                return shard.getMonotonicNanos() - mark.commitNanos() >= MAX_UPLOAD_WAIT_NANOS;
+                long nowNanos = shard.getMonotonicNanos();
+                return Math.min(nowNanos - mark.commitNanos(), nowNanos - openNanos) >= MAX_UPLOAD_WAIT_NANOS;
             }
         }
         return false;

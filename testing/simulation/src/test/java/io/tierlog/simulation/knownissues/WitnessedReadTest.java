@@ -75,18 +75,33 @@ class WitnessedReadTest extends KnownIssueFixture {
         assertThat(offset).isCompletedWithValue(2L);
     }
 
-    /** The leader waits for a snapshot, and has not learned from its predecessor what was witnessed. */
+    /** No replica has a witnessed offset, and the leader waits for a snapshot. */
     @Test
-    void servesStoredRecordsAfterARestartInAStoreOutage() {
+    void servesStoredRecordsAfterRemoteAckIsEnabledInAStoreOutage() {
+        PartitionId scans = createTopic("scans", FIRST_BROKERS, LOCAL_ACK);
+        produceValue(scans, "first");
         runForSeconds(5);
         store.setOutage(true);
-        killBrokers(List.of(2));
-        startBrokers(List.of(2));
-        runForSeconds(10);
+        changeSettings(scans, REMOTE_ACK);
+
+        assertThat(consumeValues(scans)).containsOnlyKeys(0L);
+    }
+
+    /** The successor inherits the age of its predecessor's backlog, but has not tried an upload itself. */
+    @Test
+    void waitsForTheUploadOfANewLeaderFor5Seconds() {
+        beginStoreOutage(1);
         killBrokers(List.of(1));
         simulation.runUntil(() -> getState(orders).leaderId() > 1);
+        int leaderId = getState(orders).leaderId();
+        runForSeconds(1);
+        simulation.await(sendBatch(cluster.connectToBroker(leaderId), orders, createBatch("third"), false));
+        runForSeconds(1);
+        assertThat(fetchFrom(leaderId, 1)).containsOnlyKeys(1L);
+        // This fetch waits for 2 s.
+        assertThat(fetchFrom(leaderId, 2)).isEmpty();
 
-        assertThat(consumeValues(orders)).containsOnlyKeys(0L);
+        assertThat(fetchFrom(leaderId, 2)).containsOnlyKeys(2L);
     }
 
     @Test
