@@ -2,7 +2,7 @@
 
 **Found by** an independent tester (a model) of the fix for [read records that were lost](bug-read-record-is-lost-on-working-store.md).
 
-**How it showed.** After a restart of all brokers, or a controller outage and a failover, tail PUTs failed from the election on. A new record was readable after 0.9 to 2.4 s instead of 5 s.
+**How it showed.** After a restart of all brokers, or a controller outage and a failover, tail PUTs failed from the election on. A new record was readable after 0.6 to 2.4 s instead of 5 s.
 
 **Cause.** A new leader dates its first backlog from the last stored offset that was reported to the controller. That includes records that are stored without a report, and the time without a leader, so its first upload was overdue before it began.
 

@@ -55,6 +55,7 @@ class WitnessedReadTest extends KnownIssueFixture {
         simulation.await(sendBatch(cluster.connectToBroker(1), orders, createBatch("second"), false));
         runForSeconds(4);
         Map<Long, String> readValues = fetchFrom(brokerId, 0);
+        assertThat(readValues).containsKey(0L);
 
         eraseBrokers(FIRST_BROKERS);
         recoverPartitions();
