@@ -88,7 +88,8 @@ class InterruptedMemberTest extends QuorumFixture {
             victim.copyRunningDiskTo(copy);
             killed = true;
         }
-        if (killed) {
+        // Ratis never ends this thread if it fails during a stop. It sends nothing, and the copy replaces its files.
+        if (killed && !Thread.currentThread().getName().endsWith("-StateMachineUpdater")) {
             throw new IllegalStateException("This member has been killed");
         }
     }
