@@ -7,4 +7,5 @@
 - **Test.** In `UploadRateTest`, `delaysHedgesOnlyAfterTwoSlowObjects` and `forgetsALowRateAfterASmallObject` each failed without their part.
 - **Cost.** When the store's rate falls, one more object is hedged and shares that rate with its copies.
 - **What remains.** Directly after two slow objects, or if the slow one is a broker's first of that size, an unanswered PUT is hedged only after twice its expected duration, or ends with its call's timeout. One response does not tell latency from bandwidth.
+  On a store that takes over 0.5 s for every PUT, no small object resets the rate: a third tester measured 15 s after 16 small objects of 550 ms each.
   `UploadRateTest.hedgesWithinThreeSecondsAfterAFirstSlowObject` is expected to fail.
