@@ -22,6 +22,7 @@ import org.apache.kafka.common.message.ConsumerGroupHeartbeatResponseData;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class ConsumerProtocolTest {
@@ -58,6 +59,30 @@ class ConsumerProtocolTest {
         departing.leaveGroup();
 
         broker.recoverFromBucket();
+        for (int second = 0; second < 3; second++) {
+            remaining.exchangeHeartbeat();
+            broker.runFor(1000);
+        }
+
+        assertThat(remaining.exchangeHeartbeat().owned).hasSize(6);
+    }
+
+    /** The preferred leader takes over soon after a recovery, and the first appends may precede the minimum ISR. */
+    @ParameterizedTest
+    @EnumSource(names = {"NONE", "REFUSED", "TIMED_OUT"})
+    void removesAMemberWhoseDepartureIsLostAfterAFurtherLoad(FakeBroker.AppendFault firstAppendFault) {
+        Member remaining = new Member(null);
+        Member departing = new Member(null);
+        reconcileMembers(List.of(remaining, departing));
+        broker.uploadLog();
+        departing.leaveGroup();
+
+        broker.nextAppendFault = firstAppendFault;
+        broker.recoverFromBucket();
+        broker.runFor(100);
+        broker.waitUntilLoaded();
+        remaining.exchangeHeartbeat();
+        broker.failOver();
         for (int second = 0; second < 3; second++) {
             remaining.exchangeHeartbeat();
             broker.runFor(1000);

@@ -2,6 +2,7 @@ package io.tierlog.coordinator.log;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.List;
 import java.util.function.Consumer;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.Record;
@@ -22,6 +23,9 @@ public final class LogLoader {
     private long loadedBytes;
     private long startOffset;
     private long lastGapEndOffset;
+
+    /** The end of the last entry with a record. A reload in the same leader epoch may have appended an empty one. */
+    private long recordEndOffset;
 
     /** Whether this pass only moves {@link #startOffset} to the last checkpoint that no gap interrupts. */
     private boolean searchingCheckpoint;
@@ -53,7 +57,7 @@ public final class LogLoader {
             skipGaps();
         }
         if (nextOffset >= endOffset) {
-            completionListener.onLoaded(loadedBytes, channel.getRemoteLog().findLostEndOffset() >= endOffset);
+            completionListener.onLoaded(loadedBytes, channel.getRemoteLog().findLostEndOffset() >= recordEndOffset);
             return;
         }
         channel.readBatches(nextOffset, batches -> {
@@ -81,8 +85,11 @@ public final class LogLoader {
         }
         nextOffset++;
         try {
-            decoder.decodeFragment(fragment.value(), source)
-                    .forEach(searchingCheckpoint ? this::inspectRecord : recordConsumer);
+            List<GroupRecord> records = decoder.decodeFragment(fragment.value(), source);
+            if (!records.isEmpty()) {
+                recordEndOffset = nextOffset;
+            }
+            records.forEach(searchingCheckpoint ? this::inspectRecord : recordConsumer);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

@@ -60,8 +60,10 @@ public final class MemberSession {
 
     /** Starts the timeout after a load, with what remains of it. If the log's tail is lost, so may be the member's departure. */
     public void resumeSession(boolean followsLoss) {
-        if (followsLoss) {
-            idleMs = Math.max(idleMs, timeoutMs - TIMEOUT_AFTER_LOSS_MS);
+        if (followsLoss && getRemainingMs() > TIMEOUT_AFTER_LOSS_MS) {
+            idleMs = timeoutMs - TIMEOUT_AFTER_LOSS_MS;
+            // After any further record, the next load no longer finds the loss at the log's end.
+            writeIdleTime();
         }
         startStep();
     }
