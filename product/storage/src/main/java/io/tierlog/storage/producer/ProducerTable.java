@@ -96,10 +96,10 @@ public final class ProducerTable {
         return dropped;
     }
 
-    /** Returns whether the last batch of {@code producerId} has {@code epoch} and is below {@code offset}. */
+    /** Returns whether the last batch of {@code producerId} has at most {@code epoch} and is below {@code offset}. */
     boolean isLastBatchBelow(long producerId, int epoch, long offset) {
         int last = findLastBatch(producerId);
-        return last != BatchEntries.NO_ENTRY && entries.getEpoch(last) == epoch && entries.getBaseOffset(last) < offset;
+        return last != BatchEntries.NO_ENTRY && entries.getEpoch(last) <= epoch && entries.getBaseOffset(last) < offset;
     }
 
     boolean containsProducer(long producerId) {

@@ -269,6 +269,27 @@ class ProducerTableTest {
     }
 
     @Test
+    void admitsAnySequenceOfALaterEpochOnceAfterARename() {
+        appendBatch(7, 1, 0, 3);
+        long renameOffset = log.endOffset;
+        ByteBuf firstBatch = TestBatches.createProducerBatch(7, 2, 5, 1);
+
+        assertThat(producers.admitAfterRename(log, TestBatches.createProducerBatch(7, 0, 5, 1), 0, renameOffset))
+                .as("a batch of a fenced epoch")
+                .isFalse();
+        assertThatThrownBy(() -> producers.admitAfterRename(log, firstBatch, 0, renameOffset))
+                .hasMessageContaining("retry from the oldest batch");
+        assertThat(producers.admitAfterRename(log, firstBatch, 0, renameOffset)).isTrue();
+        appendBatch(7, 2, 5, 1);
+
+        assertThat(producers.admitAfterRename(log, firstBatch, 0, renameOffset)).isFalse();
+        assertThat(checkSequence(7, 2, 5, 1)).isEqualTo(new AppendedBatch(3, 4, 0));
+        assertThat(producers.admitAfterRename(log, TestBatches.createProducerBatch(7, 3, 5, 1), 0, renameOffset))
+                .isFalse();
+        assertRefused(7, 3, 5, Errors.OUT_OF_ORDER_SEQUENCE_NUMBER);
+    }
+
+    @Test
     void reportsNoLaterBatchAsAPossibleDuplicateAfterARestart() throws IOException {
         addProducers(producers, List.of(log), 50_000);
         log.table =
