@@ -12,6 +12,8 @@ import io.tierlog.server.api.DurableChanges;
 import io.tierlog.server.api.RequestContext;
 import io.tierlog.server.api.ResponseCollector;
 import io.tierlog.server.api.ShardMetadata;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -100,7 +102,7 @@ public final class AclHandlers {
                                     -selectCandidates(image, filter).size());
                             List<AclEntry> acls = findBindings(image, filter);
                             matchCount.addAndGet(acls.size());
-                            return removeBindings(context.getOrigin(), acls, AclFilter.fromBindingFilter(filter));
+                            return removeMatches(context.getOrigin(), acls, filter);
                         },
                         acls -> acls.forEach(acl -> result.matchingAcls()
                                 .add(DeleteAclsResponse.matchingAcl(acl.toBinding(), ApiError.NONE))),
@@ -110,9 +112,30 @@ public final class AclHandlers {
         });
     }
 
+    /**
+     * Removes {@code acls}, and then the other matches of {@code filter} that were committed before the controller received it.
+     * Such a grant may have waited in a broker since before this request. Completes with both sets.
+     */
+    private CompletableFuture<List<AclEntry>> removeMatches(
+            ChangeOrigin origin, List<AclEntry> acls, AclBindingFilter filter) {
+        AclFilter removalFilter = AclFilter.fromBindingFilter(filter);
+        return removeBindings(origin, acls, removalFilter)
+                .thenCompose(_ -> {
+                    // A binding of acls that is in this image was created again after its removal.
+                    Set<AclEntry> matches = new LinkedHashSet<>(acls);
+                    List<AclEntry> addedAcls = new ArrayList<>(findBindings(metadata.getImage(), filter));
+                    addedAcls.removeAll(matches);
+                    matches.addAll(addedAcls);
+                    return addedAcls.isEmpty()
+                            ? CompletableFuture.completedFuture(acls)
+                            : removeBindings(origin, addedAcls, removalFilter).thenApply(_ -> List.copyOf(matches));
+                })
+                // A request without a match waits too, because it may repeat a removal that is not durable yet.
+                .thenCompose(matches -> DurableChanges.awaitSnapshot(metadata).thenApply(_ -> matches));
+    }
+
     /** The controller receives {@code filter} even if {@code acls} is empty, and refuses the delayed additions that it matches. */
-    private CompletableFuture<List<AclEntry>> removeBindings(
-            ChangeOrigin origin, List<AclEntry> acls, AclFilter filter) {
+    private CompletableFuture<?> removeBindings(ChangeOrigin origin, List<AclEntry> acls, AclFilter filter) {
         CompletableFuture<?> removal = CompletableFuture.completedFuture(true);
         for (int start = 0; start < acls.size() || start == 0; start += MetadataLimits.MAX_ACLS_PER_REQUEST) {
             List<AclEntry> part =
@@ -120,8 +143,7 @@ public final class AclHandlers {
             removal = removal.thenCompose(_ -> metadata.callController(
                     new ControllerRequest.AlterAcls(List.of(), List.copyOf(part), filter).withOrigin(origin)));
         }
-        // A request without a match waits too, because it may repeat a removal that is not durable yet.
-        return removal.thenCompose(_ -> DurableChanges.awaitSnapshot(metadata)).thenApply(_ -> acls);
+        return removal;
     }
 
     private static List<AclEntry> findBindings(MetadataImage image, AclBindingFilter filter) {
