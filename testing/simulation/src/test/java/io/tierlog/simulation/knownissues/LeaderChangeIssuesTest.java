@@ -104,6 +104,22 @@ class LeaderChangeIssuesTest extends KnownIssueFixture {
     }
 
     @Test
+    @ExpectedFailure("The metadata lacks the leader epochs of a purged topic, which a re-creation has raised")
+    void lowersNoLeaderEpochWhenARecreatedTopicIsPurgedAndCreatedAgain() {
+        sendToController(new ControllerRequest.DeleteTopic(orders.topicId()));
+        PartitionId successor = createTopic("orders", LAST_BROKERS, REMOTE_ACK);
+        int previousEpoch = getState(successor).leaderEpoch();
+        sendToController(new ControllerRequest.DeleteTopic(successor.topicId()));
+        sendToController(new ControllerRequest.PurgeTopic(orders.topicId()));
+        sendToController(new ControllerRequest.PurgeTopic(successor.topicId()));
+
+        int leaderEpoch =
+                getState(createTopic("orders", LAST_BROKERS, REMOTE_ACK)).leaderEpoch();
+
+        assertPromise(() -> assertThat(leaderEpoch).isGreaterThanOrEqualTo(previousEpoch));
+    }
+
+    @Test
     void raisesTheLeaderEpochOfAnUndeletedTopicAboveThatOfItsSuccessor() {
         sendToController(new ControllerRequest.DeleteTopic(orders.topicId()));
         PartitionId successor = createTopic("orders", List.of(4, 2, 3), REMOTE_ACK);
