@@ -25,7 +25,8 @@ import org.jspecify.annotations.Nullable;
  * @param holeEndOffset the end of the last gap below a surviving segment, whose producer state lists the lost batches, or 0
  * @param compaction null until the first compaction
  * @param hiddenRanges the records directly below {@code logStartOffset} that an undelete can make visible, in offset order
- * @param damagedRanges the offsets whose object or page the latest check found missing or corrupt; see {@link DamagedRanges}
+ * @param damagedRanges the offsets whose object or page the latest check found missing or corrupt; see {@link DamagedRanges}.
+ *     Those from {@code endOffset} on belong to {@code detachedSegments}
  * @param undeletedEndOffset the highest {@code logStartOffset} that an undelete has lowered, or 0
  * @param lostEndOffset the end of the last gap of a recovery, or 0; read it with {@link #findLostEndOffset}
  * @param lostUploadEndOffset the end of the last such gap that may have records which had reached the bucket, or 0. No other

@@ -29,10 +29,15 @@ public record TailStreams(
         return streams.get(streamId);
     }
 
+    /** Returns the id below which every stream precedes the latest restore. */
+    public long getFirstIdOfGeneration() {
+        return (nextStreamId >>> ID_COUNTER_BITS) << ID_COUNTER_BITS;
+    }
+
     /** Returns the unsealed streams that may hold records of a partition that has no writable leader. */
     public List<TailStream> listUnsealedStreams(PartitionId partitionId) {
         // A partition without a limit has had no writable leader in this generation.
-        long limit = streamIdLimits.getOrDefault(partitionId, (nextStreamId >>> ID_COUNTER_BITS) << ID_COUNTER_BITS);
+        long limit = streamIdLimits.getOrDefault(partitionId, getFirstIdOfGeneration());
         return streams.headMap(limit).values().stream()
                 .filter(stream -> !stream.hasSeal())
                 .toList();

@@ -105,9 +105,11 @@ public final class ClusterRestorer {
             throws IOException, InterruptedException {
         SortedMap<String, String> damageByKey = new TreeMap<>();
         MetadataImage snapshot = loadSnapshot(new MetadataBucket(store), clusterId, damageByKey);
-        SegmentSearch.Findings findings = new SegmentSearch(store, snapshot).findSegments();
+        SegmentSearch search = new SegmentSearch(store, snapshot);
+        SegmentSearch.Findings findings = search.findSegments();
         damageByKey.putAll(findings.damageByKey());
-        MetadataImage image = Restoration.createFirstImage(snapshot, generation, findings.segments());
+        MetadataImage image =
+                Restoration.createFirstImage(snapshot, generation, findings.segments(), search::isDamaged);
         return new Result(image, createReport(snapshot, image, findings, damageByKey));
     }
 

@@ -82,6 +82,11 @@ final class SegmentSearch {
         return new Findings(segments, damageByKey, foreignObjectCount.sum());
     }
 
+    /** Returns whether an entry that {@link #findSegments} has returned failed verification. */
+    boolean isDamaged(PartitionId partitionId, RemoteSegment entry) {
+        return damageByKey.containsKey(ObjectKeys.formatSegmentKey(snapshot.clusterId(), partitionId, entry));
+    }
+
     private boolean searchPrefix(String prefix) throws IOException, InterruptedException {
         String continuationToken = null;
         do {
@@ -140,8 +145,7 @@ final class SegmentSearch {
 
     /** Removes the damaged objects of which the bucket has an intact copy, from a repeated upload. */
     private void removeReplacedDamage(PartitionId partitionId, List<RemoteSegment> entries) {
-        Predicate<RemoteSegment> isDamaged =
-                entry -> damageByKey.containsKey(ObjectKeys.formatSegmentKey(snapshot.clusterId(), partitionId, entry));
+        Predicate<RemoteSegment> isDamaged = entry -> isDamaged(partitionId, entry);
         Set<Long> intactOffsets = entries.stream()
                 .filter(isDamaged.negate())
                 .map(RemoteSegment::startOffset)

@@ -31,7 +31,10 @@ final class CompletenessChecks {
         RemoteLog remoteLog = change.getRemoteLog();
         LogPosition remoteEnd = remoteLog.getEndPosition();
         LogPosition committedEnd = getCommittedLog(change.getPartitionId()).getEndPosition();
-        if (Stream.of(committedEnd, entry.getImage().tail().findSealedEnd(change.getPartitionId()))
+        if (Stream.of(
+                        committedEnd,
+                        entry.getImage().tail().findSealedEnd(change.getPartitionId()),
+                        DetachedSegments.findEndAboveDamage(remoteLog))
                 .anyMatch(end -> end.endOffset() > remoteEnd.endOffset() && position.compareTo(end) < 0)) {
             return true;
         }

@@ -10,6 +10,7 @@ import io.tierlog.metadata.RemoteLog;
 import io.tierlog.metadata.RemoteSegment;
 import io.tierlog.metadata.rpc.ControllerRequest;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.UUID;
@@ -54,12 +55,13 @@ final class DetachedSegments {
         }
     }
 
-    /** Commits the detached segments that continue the chain without a hole, and returns whether there was one. */
+    /** Commits the intact detached segments that continue the chain without a hole, and returns whether there was one. */
     boolean attachContiguousSegments(PartitionId partitionId) {
         long initialEndOffset = getRemoteLog(partitionId).endOffset();
         RemoteSegment next;
         while ((next = findNextSegment(getRemoteLog(partitionId))) != null
-                && next.startOffset() == getRemoteLog(partitionId).endOffset()) {
+                && next.startOffset() == getRemoteLog(partitionId).endOffset()
+                && !getRemoteLog(partitionId).hasDamage(next.startOffset(), next.endOffset())) {
             commitSegment(partitionId, next);
         }
         return getRemoteLog(partitionId).endOffset() > initialEndOffset;
@@ -71,6 +73,20 @@ final class DetachedSegments {
                 .filter(RemoteSegment::hasFooter)
                 .mapToLong(RemoteSegment::endOffset)
                 .reduce(log.endOffset(), Math::max);
+    }
+
+    /**
+     * Returns the end of the detached segments if one of them has damaged records, or else {@link LogPosition#EMPTY}. Its footer and
+     * its successors still prove what was committed.
+     */
+    static LogPosition findEndAboveDamage(RemoteLog log) {
+        return !log.hasDamage(log.endOffset(), Long.MAX_VALUE)
+                ? LogPosition.EMPTY
+                : log.detachedSegments().stream()
+                        .filter(RemoteSegment::hasFooter)
+                        .map(segment -> new LogPosition(segment.dataEpoch(), segment.endOffset()))
+                        .max(Comparator.naturalOrder())
+                        .orElse(LogPosition.EMPTY);
     }
 
     /** Returns the offsets below {@link #findEndOffset} that neither the chain nor a readable detached segment has. */

@@ -53,9 +53,12 @@ final class RecoveryDecisions {
         long remoteEndOffset = partition.remoteLog().endOffset();
         long committedEndOffset =
                 Math.max(remoteEndOffset, checks.getCommittedLog(partitionId).endOffset());
+        int uploadedEpoch = Math.max(
+                entry.getImage().tail().findSealedEnd(partitionId).epoch(),
+                DetachedSegments.findEndAboveDamage(partition.remoteLog()).epoch());
         int lastEpoch = entry.listReports(partitionId).stream()
                 .mapToInt(report -> report.position().epoch())
-                .reduce(entry.getImage().tail().findSealedEnd(partitionId).epoch(), Math::max);
+                .reduce(uploadedEpoch, Math::max);
         List<LogCopy> copies = entry.listReports(partitionId).stream()
                 // Among equal logs the leader's is kept, which spreads the replays over the brokers.
                 .sorted(Comparator.comparing(report -> report.brokerId() != state.leaderId()))

@@ -3,6 +3,7 @@ package io.tierlog.metadata.decision;
 import io.tierlog.common.OffsetRange;
 import io.tierlog.common.PartitionId;
 import io.tierlog.metadata.BrokerRegistration;
+import io.tierlog.metadata.DamagedRanges;
 import io.tierlog.metadata.MetadataImage;
 import io.tierlog.metadata.MetadataPosition;
 import io.tierlog.metadata.MetadataRecord;
@@ -13,10 +14,13 @@ import io.tierlog.metadata.RemoteSegment;
 import io.tierlog.metadata.RestoreState;
 import io.tierlog.metadata.Topic;
 import io.tierlog.metadata.TopicConfig;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.BiPredicate;
+import java.util.function.Predicate;
 import org.pcollections.TreePMap;
 
 /** Turns a snapshot from the bucket into the first image of a new generation. */
@@ -29,15 +33,26 @@ public final class Restoration {
 
     private Restoration() {}
 
+    /** Returns the first image of {@code generation} if none of {@code foundSegments} has damaged records. */
+    public static MetadataImage createFirstImage(
+            MetadataImage snapshot, int generation, Map<PartitionId, List<RemoteSegment>> foundSegments) {
+        return createFirstImage(snapshot, generation, foundSegments, (_, _) -> false);
+    }
+
     /**
      * Returns the first image of {@code generation}. No partition has a leader, and its replicas count as
      * restarted. Open uploads are dropped, since their objects may have been committed since. Deletion is off.
      *
      * @param foundSegments segment objects from the bucket, in any order; those that continue a chain extend it, and
      *     the others become {@link RemoteLog#detachedSegments}. A partition that the snapshot lacks is created for them
+     * @param isDamaged selects the segments that failed verification. They stay detached, so that a disk or the tail objects
+     *     can replace them, and their offsets become {@link RemoteLog#damagedRanges}
      */
     public static MetadataImage createFirstImage(
-            MetadataImage snapshot, int generation, Map<PartitionId, List<RemoteSegment>> foundSegments) {
+            MetadataImage snapshot,
+            int generation,
+            Map<PartitionId, List<RemoteSegment>> foundSegments,
+            BiPredicate<PartitionId, RemoteSegment> isDamaged) {
         if (generation <= snapshot.generation() || generation > MAX_GENERATION) {
             throw new IllegalArgumentException("generation=%d must be above the snapshot's generation=%d and at most %d"
                     .formatted(generation, snapshot.generation(), MAX_GENERATION));
@@ -66,7 +81,8 @@ public final class Restoration {
                 snapshot.auditLog());
         for (Map.Entry<PartitionId, List<RemoteSegment>> found : new TreeMap<>(foundSegments).entrySet()) {
             image = image.applyEntry(image.position(), UnknownPartitions.createRecords(image, found.getKey()));
-            image = extendChain(image, found.getKey(), found.getValue());
+            image = extendChain(
+                    image, found.getKey(), found.getValue(), segment -> isDamaged.test(found.getKey(), segment));
         }
         return image;
     }
@@ -114,7 +130,9 @@ public final class Restoration {
                         log.hiddenRanges(),
                         log.compaction(),
                         log.holeEndOffset(),
-                        log.damagedRanges(),
+                        // The damage of detached segments is dropped with them.
+                        DamagedRanges.updateRanges(
+                                log.damagedRanges(), new OffsetRange(log.endOffset(), Long.MAX_VALUE), false),
                         log.undeletedEndOffset(),
                         log.findLostEndOffset(),
                         log.lostUploadEndOffset(),
@@ -181,13 +199,17 @@ public final class Restoration {
 
     /** Only committed records are uploaded, so any copy of a segment is right. The latest is least likely to be aborted. */
     private static MetadataImage extendChain(
-            MetadataImage initialImage, PartitionId partitionId, List<RemoteSegment> segments) {
+            MetadataImage initialImage,
+            PartitionId partitionId,
+            List<RemoteSegment> segments,
+            Predicate<RemoteSegment> isDamaged) {
         Comparator<RemoteSegment> order = Comparator.comparingLong(RemoteSegment::startOffset)
                 .thenComparingInt(segment -> -segment.uploaderEpoch())
                 .thenComparing(RemoteSegment::segmentId);
         MetadataImage image = initialImage;
 
-        for (RemoteSegment segment : segments.stream().sorted(order).toList()) {
+        for (RemoteSegment segment :
+                segments.stream().filter(isDamaged.negate()).sorted(order).toList()) {
             Partition partition = image.getPartition(partitionId);
             if (partition != null && UploadDecisions.continuesChain(partition.remoteLog(), segment)) {
                 image = image.applyEntry(
@@ -196,9 +218,20 @@ public final class Restoration {
                                 partitionId, segment.withCommitTime(image.clusterTimeMs()))));
             }
         }
-        return image.getPartition(partitionId) == null
-                ? image
-                : image.applyEntry(
-                        image.position(), List.of(new MetadataRecord.SegmentsDetached(partitionId, segments)));
+        Partition partition = image.getPartition(partitionId);
+        if (partition == null) {
+            return image;
+        }
+        List<MetadataRecord> records =
+                new ArrayList<>(List.of(new MetadataRecord.SegmentsDetached(partitionId, segments)));
+        for (RemoteSegment segment : segments) {
+            if (segment.hasFooter()
+                    && isDamaged.test(segment)
+                    && segment.startOffset() >= partition.remoteLog().endOffset()) {
+                records.add(new MetadataRecord.ObjectChecked(
+                        partitionId, new OffsetRange(segment.startOffset(), segment.endOffset()), true));
+            }
+        }
+        return image.applyEntry(image.position(), records);
     }
 }

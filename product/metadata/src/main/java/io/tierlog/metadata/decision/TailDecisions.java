@@ -7,6 +7,7 @@ import io.tierlog.metadata.BrokerRegistration;
 import io.tierlog.metadata.MetadataImage;
 import io.tierlog.metadata.MetadataPosition;
 import io.tierlog.metadata.MetadataRecord;
+import io.tierlog.metadata.Partition;
 import io.tierlog.metadata.TailExtent;
 import io.tierlog.metadata.TailStream;
 import io.tierlog.metadata.TailStream.Status;
@@ -38,7 +39,7 @@ public final class TailDecisions {
                 changeStatus(stream, Status.ABANDONED);
             } else if (stream.status() == Status.SEALED
                     && stream.trimSequence() < stream.endSequence()
-                    && stream.extents().stream().allMatch(extent -> extent.isRedundant(image))) {
+                    && stream.extents().stream().noneMatch(extent -> isRequired(stream, extent, image))) {
                 entry.addRecord(new MetadataRecord.TailStreamTrimmed(stream.streamId(), stream.endSequence()));
             }
         }
@@ -107,7 +108,7 @@ public final class TailDecisions {
         if (stream != null && !stream.hasSeal() && sequence >= stream.trimSequence()) {
             List<TailExtent> requiredExtents = extents.stream()
                     .flatMap(extent -> extent.skipDiscardedRecords(image).stream())
-                    .filter(extent -> !extent.isRedundant(image))
+                    .filter(extent -> isRequired(stream, extent, image))
                     .toList();
             entry.addRecord(new MetadataRecord.TailStreamChanged(stream.withSeal(
                     sequence,
@@ -205,6 +206,17 @@ public final class TailDecisions {
         if (!extents.isEmpty()) {
             entry.addRecord(new MetadataRecord.TailEndsConfirmed(extents));
         }
+    }
+
+    /** A stream from before a restore may hold the last intact copy of a segment that the restore has found damaged. */
+    private static boolean isRequired(TailStream stream, TailExtent extent, MetadataImage image) {
+        Partition partition = image.getPartition(extent.partitionId());
+        return !extent.isRedundant(image)
+                || (partition != null
+                        && stream.streamId() < image.tail().getFirstIdOfGeneration()
+                        && partition
+                                .remoteLog()
+                                .hasDamage(extent.startOffset(), extent.end().endOffset()));
     }
 
     private boolean hasExpired(TailStream stream, Duration timeout) {

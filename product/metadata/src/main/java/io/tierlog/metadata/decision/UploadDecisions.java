@@ -127,6 +127,11 @@ final class UploadDecisions {
         }
         entry.addRecord(
                 new MetadataRecord.SegmentCommitted(partitionId, segment.withCommitTime(computeCommitTimeMs(log))));
+        if (log.hasDamage(segment.startOffset(), segment.endOffset())) {
+            // The upload replaces a damaged detached segment.
+            entry.addRecord(new MetadataRecord.ObjectChecked(
+                    partitionId, new OffsetRange(segment.startOffset(), segment.endOffset()), false));
+        }
     }
 
     /**

@@ -113,7 +113,7 @@ public final class ReplicaScrubber {
         for (OffsetRange range : remoteLog.damagedRanges()) {
             long offset =
                     Math.max(range.startOffset(), Math.max(nextDamagedOffset, remoteLog.getRetainedStartOffset()));
-            if (offset < range.endOffset()) {
+            if (offset < Math.min(range.endOffset(), remoteLog.endOffset())) {
                 return newObjectCheck
                         .checkObject(offset, Long.MAX_VALUE)
                         .thenAccept(progress -> nextDamagedOffset = progress.nextOffset());

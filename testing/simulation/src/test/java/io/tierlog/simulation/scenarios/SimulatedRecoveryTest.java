@@ -58,11 +58,16 @@ class SimulatedRecoveryTest extends SimulatedScenarioFixture {
 
         restoreCluster();
 
+        assertThat(getRemoteLog().reservedEndOffset()).isEqualTo(RemoteLog.NO_RESERVATION);
+        // The leader attaches the segments, because it has no copy to upload.
+        simulation.runUntil(() -> getRemoteLog().detachedSegments().isEmpty());
         assertThat(getRemoteLog().segments())
                 .extracting(RemoteSegment::segmentId)
                 .containsExactlyElementsOf(
                         segments.stream().map(RemoteSegment::segmentId).toList());
-        assertThat(getRemoteLog().reservedEndOffset()).isEqualTo(RemoteLog.NO_RESERVATION);
+        assertThat(getRemoteLog().damagedRanges())
+                .containsExactly(new OffsetRange(
+                        segments.get(1).startOffset(), segments.get(1).endOffset()));
         bucket.putObject(key, original);
         verifyHistory();
         assertThat(getRemoteLog().reservedEndOffset())

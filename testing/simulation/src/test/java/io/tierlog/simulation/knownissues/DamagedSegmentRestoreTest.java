@@ -1,0 +1,180 @@
+package io.tierlog.simulation.knownissues;
+
+import static io.tierlog.simulatedio.ExpectedFailures.assertPromise;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tierlog.common.OffsetRange;
+import io.tierlog.common.PartitionId;
+import io.tierlog.metadata.rpc.ControllerRequest;
+import io.tierlog.objectformat.ObjectKeys;
+import io.tierlog.simulatedio.ExpectedFailure;
+import io.tierlog.simulatedio.SimulatedDisk;
+import io.tierlog.simulatedio.StoreCall;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Restores from a bucket in which a segment that the snapshot lacks has damaged records and an intact footer. */
+class DamagedSegmentRestoreTest extends KnownIssueFixture {
+    /** One value for each uploaded segment. */
+    private static final List<String> VALUES = List.of("first", "second", "third");
+
+    private static final Map<String, String> KEEP_LOCAL =
+            Map.of("remote.ack.enable", "false", "local.retention.ms", "3600000");
+    private static final Map<String, String> EVICT_LOCAL =
+            Map.of("remote.ack.enable", "false", "local.retention.ms", "1");
+
+    private PartitionId orders;
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2})
+    void recoversTheRecordsFromTailObjects(int damagedOffset) {
+        writeSegments(KEEP_LOCAL, true);
+        damageSegment(damagedOffset);
+        eraseBrokers(ALL_BROKERS);
+        restoreControllers();
+        recoverPartitions();
+
+        assertHistoryIsIntact();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2})
+    void recoversTheRecordsFromASurvivingDisk(int damagedOffset) {
+        writeSegments(KEEP_LOCAL, false);
+        damageSegment(damagedOffset);
+        eraseBrokers(List.of(3));
+        restoreControllers();
+        recoverPartitions();
+
+        assertThat(getRemoteLog(orders).gaps()).hasSize(1);
+        assertHistoryIsIntact();
+    }
+
+    @Test
+    void resumesWithoutAGapIfEveryDiskSurvives() {
+        writeSegments(KEEP_LOCAL, false);
+        damageSegment(1);
+        restoreControllers();
+        recoverPartitions();
+
+        assertThat(getRemoteLog(orders).gaps()).isEmpty();
+        assertHistoryIsIntact();
+    }
+
+    /** The kept log is empty after 3 erased disks, and starts above the segment after fewer. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 3})
+    void servesTheObjectOnceItIsPutBackIfNoOtherCopyExists(int erasedCount) {
+        writeSegments(EVICT_LOCAL, false);
+        byte[] content = store.getBucket().findObject(findSegmentKey(1)).clone();
+        damageSegment(1);
+        eraseBrokers(FIRST_BROKERS.subList(0, erasedCount));
+        restoreControllers();
+        recoverPartitions();
+        runForSeconds(5);
+        assertThat(getRemoteLog(orders).damagedRanges()).containsExactly(new OffsetRange(1, 2));
+
+        store.getBucket().putObject(findSegmentKey(1), content);
+        runForSeconds(120);
+
+        assertHistoryIsIntact();
+    }
+
+    @Test
+    void electsNoOldDiskThatLacksTheSegment() {
+        orders = createTopic("orders", FIRST_BROKERS, KEEP_LOCAL);
+        List<SimulatedDisk.Snapshot> oldDisks = FIRST_BROKERS.stream()
+                .map(brokerId -> getNode(brokerId).getDisk().takeSnapshot())
+                .toList();
+        uploadValues(false);
+        damageSegment(0);
+        killBrokers(FIRST_BROKERS);
+        FIRST_BROKERS.forEach(brokerId -> getNode(brokerId).getDisk().restoreSnapshot(oldDisks.get(brokerId - 1)));
+        restoreControllers();
+        recoverPartitions();
+
+        assertThat(produceValue(orders, "later")).isGreaterThanOrEqualTo(VALUES.size());
+    }
+
+    @Test
+    void keepsTheTailObjectsOfAnEvictedSegmentUntilItIsDiscarded() {
+        List<String> tailKeys = restoreWithEvictedSegmentAndTailObjects();
+        assertThat(store.getBucket().getKeys()).containsAll(tailKeys);
+
+        sendToController(new ControllerRequest.DiscardObject(orders, new OffsetRange(1, 2)));
+        runForSeconds(60);
+
+        assertThat(store.getBucket().getKeys()).doesNotContainAnyElementsOf(tailKeys);
+    }
+
+    @Test
+    @ExpectedFailure("After a restore, a damaged segment that the leader has evicted is not rebuilt from tail objects")
+    void rebuildsAnEvictedSegmentFromTailObjects() {
+        restoreWithEvictedSegmentAndTailObjects();
+
+        Map<Long, String> values = consumeValues(orders);
+        assertThat(values).containsValue("first");
+        assertPromise(() -> assertThat(values.values()).containsExactlyElementsOf(VALUES));
+    }
+
+    /** Returns the keys that the tail objects had before the restore. */
+    private List<String> restoreWithEvictedSegmentAndTailObjects() {
+        writeSegments(EVICT_LOCAL, true);
+        List<String> tailKeys = store.getBucket().getKeys().stream()
+                .filter(key -> key.startsWith("tail/") && store.getBucket().findObject(key).length > 0)
+                .toList();
+        assertThat(tailKeys).hasSameSizeAs(VALUES);
+        damageSegment(1);
+        restoreControllers();
+        recoverPartitions();
+        sendToController(new ControllerRequest.EnableDeletion());
+        runForSeconds(60);
+        return tailKeys;
+    }
+
+    private void writeSegments(Map<String, String> settings, boolean writesTailObjects) {
+        orders = createTopic("orders", FIRST_BROKERS, settings);
+        uploadValues(writesTailObjects);
+    }
+
+    private void uploadValues(boolean writesTailObjects) {
+        refuseStoreCalls(call -> call.operation() == StoreCall.Operation.PUT
+                && (call.key().startsWith("metadata/")
+                        || (!writesTailObjects && call.key().startsWith("tail/"))));
+        for (String value : VALUES) {
+            long offset = produceValue(orders, value);
+            runForSeconds(2);
+            cluster.callLeader(orders, service -> service.flushPartition(orders, false, 1_000));
+            simulation.runUntil(() -> getRemoteLog(orders).endOffset() > offset);
+        }
+        runForSeconds(5);
+    }
+
+    private void damageSegment(long startOffset) {
+        store.getBucket().corruptObject(findSegmentKey(startOffset), 10);
+    }
+
+    private String findSegmentKey(long startOffset) {
+        return store.getBucket().getKeys().stream()
+                .filter(key -> key.endsWith(".segment")
+                        && ObjectKeys.parseKey(key).upload().startOffset() == startOffset)
+                .findFirst()
+                .orElseThrow();
+    }
+
+    /** Reads from the bucket alone, after the deletion of every redundant object. */
+    private void assertHistoryIsIntact() {
+        sendToController(new ControllerRequest.EnableDeletion());
+        produceValue(orders, "later");
+        cluster.flushPartition(orders, true);
+        runForSeconds(60);
+        assertThat(consumeValues(orders).values())
+                .containsExactlyElementsOf(
+                        Stream.concat(VALUES.stream(), Stream.of("later")).toList());
+        assertThat(getRemoteLog(orders).damagedRanges()).isEmpty();
+    }
+}
