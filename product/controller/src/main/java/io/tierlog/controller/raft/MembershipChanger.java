@@ -75,6 +75,9 @@ final class MembershipChanger {
             throw new IOException("without node.id=%d, only %d of %d members would be reachable, which is no majority"
                     .formatted(nodeId, reachableCount, members.size()));
         }
+        if (nodeId == config.nodeId()) {
+            leader.recordOwnRemoval();
+        }
         // If an earlier attempt has removed the member, this only confirms that the removal is committed.
         leader.changeMembers(currentMembers, members);
         LOG.info("Removed controller node.id={} from the quorum", nodeId);

@@ -63,6 +63,7 @@ final class RatisMember implements RatisTransport.Owner, AutoCloseable {
     private final int nodeId;
     private final QuorumMember self;
     private final PeerClient client;
+    private final RaftDirectory directory;
     private final RaftDirectory.Identity identity;
     private final ConsensusLog.StateMachine stateMachine;
     private final VoteGate gate = new VoteGate();
@@ -100,7 +101,7 @@ final class RatisMember implements RatisTransport.Owner, AutoCloseable {
         this.self = new QuorumMember(identity.peerId(), config.getOwnAddress());
         this.client = client;
         this.transport = new RatisTransport(this, self, config.raftAddresses(), client, gate, stateMachine::getLineage);
-        RaftDirectory directory = new RaftDirectory(environment.disk(), config.dataDirectory());
+        this.directory = new RaftDirectory(environment.disk(), config.dataDirectory());
         directory.checkTermFile(GROUP_ID.getUuid().toString());
         this.electionTimeout = config.electionTimeout();
         this.properties = RatisProperties.createProperties(config, directory.getLogDirectory());
@@ -153,6 +154,14 @@ final class RatisMember implements RatisTransport.Owner, AutoCloseable {
 
     RaftDirectory.Identity getIdentity() {
         return identity;
+    }
+
+    /**
+     * Durably notes that this leader is about to remove itself; its log will then look like that of an interrupted join. If the
+     * removal fails, the note has no effect on a voter.
+     */
+    synchronized void recordOwnRemoval() throws IOException {
+        directory.writeIdentity(new RaftDirectory.Identity(identity.peerId(), identity.initialMembers(), true));
     }
 
     VoteGate getGate() {

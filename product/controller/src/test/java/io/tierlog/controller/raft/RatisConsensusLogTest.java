@@ -290,6 +290,29 @@ class RatisConsensusLogTest extends QuorumFixture {
     }
 
     @Test
+    void removedLeaderDoesNotAskToRejoinAfterItsRestart() throws Exception {
+        startQuorum();
+        RaftTestNode removedNode = waitForLeader();
+        String oldPeerId = removedNode.getLog().createReport().peerId();
+        assertRemovalStopsNode(removedNode);
+        appendEntries(3);
+
+        RaftTestNode restartedNode = createNode(removedNode.config.nodeId(), addresses);
+        nodes.add(restartedNode);
+        restartedNode.start();
+        waitUntil(() -> {
+            MemberReport report = restartedNode.getLog().createReport();
+            return report.role() != Role.UNFORMATTED && !report.peerId().equals(oldPeerId);
+        });
+
+        assertThat(new RaftDirectory(new FileSystemDisk(), restartedNode.config.dataDirectory())
+                        .readIdentity()
+                        .removed())
+                .isTrue();
+        assertThat(restartedNode.getLog().createReport().role()).isIn(Role.GATED, Role.JOINING);
+    }
+
+    @Test
     void restoredMemberTakesInEmptyMembersAndIgnoresOtherLineage() throws Exception {
         startQuorum();
         appendEntries(5);
