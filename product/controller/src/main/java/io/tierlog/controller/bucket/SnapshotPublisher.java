@@ -208,7 +208,7 @@ final class SnapshotPublisher {
                     backoff.reset();
                     repeatPriority = writtenPriority == Priority.PERIODIC ? Priority.NONE : writtenPriority;
                     recordVerifiedSnapshot(id);
-                    pruneSnapshots(listing, id);
+                    pruneSnapshots(listing);
                     publishing = false;
                     scheduleSnapshot();
                 },
@@ -232,12 +232,14 @@ final class SnapshotPublisher {
         }
     }
 
-    /** Deletes the oldest snapshots. The next snapshot repeats a deletion that fails. */
-    private void pruneSnapshots(MetadataListing listing, SnapshotId newest) {
-        List<SnapshotId> older =
-                listing.snapshots().stream().filter(id -> !id.equals(newest)).toList();
-        int obsoleteCount =
-                Math.min(older.size() + 1 - config.retainedSnapshotCount(), ObjectDeleter.MAX_KEYS_PER_CALL);
+    /** Deletes the oldest snapshots, except {@link #verifiedSnapshots}. The next snapshot repeats a deletion that fails. */
+    private void pruneSnapshots(MetadataListing listing) {
+        List<SnapshotId> older = listing.snapshots().stream()
+                .filter(id -> !verifiedSnapshots.contains(id))
+                .toList();
+        int obsoleteCount = Math.min(
+                older.size() + verifiedSnapshots.size() - config.retainedSnapshotCount(),
+                ObjectDeleter.MAX_KEYS_PER_CALL);
         if (obsoleteCount > 0) {
             store.deleteObjects(older.stream()
                             .limit(obsoleteCount)

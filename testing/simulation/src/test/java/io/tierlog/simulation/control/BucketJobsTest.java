@@ -223,6 +223,30 @@ class BucketJobsTest {
     }
 
     @Test
+    void prunesNoVerifiedSnapshotInFavorOfUnverifiedOnes() {
+        simulation.runFor(Duration.ofSeconds(5));
+        List<String> oldKeys = listSnapshotKeys();
+        store.setFaultInjector(call -> call.operation() == StoreCall.Operation.GET
+                        && call.key().contains("/snapshot_")
+                        && !oldKeys.contains(call.key())
+                ? StoreFault.UNAVAILABLE
+                : StoreFault.NONE);
+        cluster.createPartition("other");
+        simulation.runUntil(() -> listSnapshotKeys().size() >= oldKeys.size() + 3);
+
+        store.clearFaults();
+        simulation.runUntil(() -> !listSnapshotKeys().contains(oldKeys.getFirst()));
+
+        assertThat(listSnapshotKeys()).hasSize(3).contains(oldKeys.getLast());
+    }
+
+    private List<String> listSnapshotKeys() {
+        return bucket.getKeys().stream()
+                .filter(key -> key.contains("/snapshot_"))
+                .toList();
+    }
+
+    @Test
     void latePutOfReplacedLeaderDoesNotBecomeNewestSnapshot() {
         simulation.runFor(Duration.ofSeconds(5));
         AtomicBoolean holdNextPut = new AtomicBoolean(true);
