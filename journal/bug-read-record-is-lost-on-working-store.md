@@ -16,5 +16,6 @@ CI's node logs were not available. The script of an independent tester (a model)
 **Test.** `WitnessedReadTest.losesNoRecordThatWasReadWhileItsPutWasRetried` and `listsNoOffsetWhileItsPutIsRetried` fail without the fix. `wakesAFetchWithinASecondInAStoreOutage` now measures its second after the first 5.5 s of the outage.
 
 **Cost.** At the start of a store outage, live consumers and ListOffsets wait about 5 s instead of under 1 s. On a slow store, and after a change of leader, they wait for the upload as producers do, for at most that long.
+On a healthy store, the p99 of the gateway workload at 3,000 records/s was 175 (173 to 182) ms on 79e0928c and 175 (167 to 182) ms on 7eac80d3, in three alternating runs of 8 s.
 
 **What remains.** A record that was read while the upload was overdue can be lost with every disk, in a reported gap. `losesNoRecordThatWasReadInAStoreOutage` is expected to fail.

@@ -94,9 +94,10 @@ public final class OffsetQueries {
         if (timestamp == ListOffsetsRequest.LATEST_TIMESTAMP) {
             // Before an undelete, the answer was at least the log start offset.
             long minOffset = Math.min(remoteLog.undeletedEndOffset(), records.getEndOffset());
+            // The last stable offset also depends on the markers above it.
             completeWhenFetchable(
                     request,
-                    limitOffset,
+                    records.getReadLimitOffset(false),
                     new ListedOffset(
                             Math.max(limitOffset, minOffset),
                             -1,

@@ -20,8 +20,13 @@ public final class ScriptedTransactions {
 
     /** Returns an initialized producer, which fences the earlier ones. */
     public TransactionalClient startProducer(boolean usesKip890, Duration timeout) {
+        return startProducer("worker", usesKip890, timeout);
+    }
+
+    /** Returns an initialized producer, which fences the earlier ones of {@code transactionalId}. */
+    public TransactionalClient startProducer(String transactionalId, boolean usesKip890, Duration timeout) {
         TransactionalClient producer = new TransactionalClient(
-                cluster, history, offsetsPartition, new TransactionalWrite("worker", usesKip890));
+                cluster, history, offsetsPartition, new TransactionalWrite(transactionalId, usesKip890));
         cluster.getSimulation().await(producer.initProducer((int) timeout.toMillis()));
         return producer;
     }
