@@ -239,8 +239,11 @@ public final class Controller {
             if (delta == null || setsTime(delta.entry(), newState)) {
                 clusterClock.resetTime(newState.image().clusterTimeMs());
             }
+            // A removal of ACLs without a match is not audited, but supersedes delayed additions.
             if (delta == null
-                    || delta.entry().records().stream().anyMatch(MetadataRecord.ActionAudited.class::isInstance)) {
+                    || delta.entry().records().stream()
+                            .anyMatch(change -> change instanceof MetadataRecord.ActionAudited
+                                    || change instanceof MetadataRecord.AclsChanged)) {
                 lastChangeTimeMs = newState.image().clusterTimeMs();
             }
             state = newState;

@@ -21,7 +21,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
@@ -77,13 +76,9 @@ public final class GroupForwarder implements ApiHandler<AbstractRequest> {
 
     @Override
     public CompletableFuture<ApiMessage> handleRequest(RequestContext context, AbstractRequest request) {
-        Supplier<CompletableFuture<byte[]>> attempt = () -> forwardRequest(
-                OffsetsTopic.findCoordinator(metadata.getImage(), getFirstGroupId(request)), context, request);
-        CompletableFuture<byte[]> response = request instanceof OffsetFetchRequest fetch
-                        && fetch.groups().size() == 1
-                ? new OffsetFetchRetries(metadata.getEventLoop(), clock).fetchOffsets(request.version(), attempt)
-                : attempt.get();
-        return response.<ApiMessage>thenApply(body -> new EncodedResponse(request.apiKey(), body))
+        BrokerRegistration coordinator = OffsetsTopic.findCoordinator(metadata.getImage(), getFirstGroupId(request));
+        return forwardRequest(coordinator, context, request)
+                .<ApiMessage>thenApply(body -> new EncodedResponse(request.apiKey(), body))
                 .whenComplete((_, failure) -> {
                     if (failure != null
                             && (request.apiKey() == ApiKeys.OFFSET_COMMIT

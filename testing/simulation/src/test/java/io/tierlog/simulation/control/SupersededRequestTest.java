@@ -67,6 +67,17 @@ class SupersededRequestTest {
     }
 
     @Test
+    void refusesAGrantAfterARevocationThatFoundNothingInAnEarlierLeadership() {
+        ChangeOrigin delayed = createOrigin(1);
+        cluster.simulation.runFor(DELAY);
+        cluster.sendRequest(createRemoval(List.of(), "events").withOrigin(createOrigin(2)));
+        restartControllers();
+
+        assertThat(addGrant(delayed, "events")).isEqualTo(Errors.NOT_CONTROLLER);
+        assertThat(addGrant(createOrigin(1), "events")).isEqualTo(Errors.NONE);
+    }
+
+    @Test
     void refusesAGrantAfterARevocationAndADelayedRemovalOfItsOwnConnection() {
         ChangeOrigin delayed = createOrigin(1);
         cluster.simulation.runFor(DELAY);

@@ -121,6 +121,25 @@ class DamagedSegmentRestoreTest extends KnownIssueFixture {
         assertPromise(() -> assertThat(values.values()).containsExactlyElementsOf(VALUES));
     }
 
+    @Test
+    @ExpectedFailure("The objects that are uploaded again after a restore stay in the bucket at a purge")
+    void purgesTheReplacedObjects() {
+        writeSegments(KEEP_LOCAL, false);
+        String replacedKey = findSegmentKey(2);
+        damageSegment(1);
+        restoreControllers();
+        recoverPartitions();
+        assertHistoryIsIntact();
+        String attachedKey = findSegmentKey(0);
+
+        sendToController(new ControllerRequest.DeleteTopic(orders.topicId()));
+        sendToController(new ControllerRequest.PurgeTopic(orders.topicId()));
+        runForSeconds(300);
+
+        assertThat(store.getBucket().getKeys()).doesNotContain(attachedKey);
+        assertPromise(() -> assertThat(store.getBucket().getKeys()).doesNotContain(replacedKey));
+    }
+
     /** Returns the keys that the tail objects had before the restore. */
     private List<String> restoreWithEvictedSegmentAndTailObjects() {
         writeSegments(EVICT_LOCAL, true);
