@@ -56,7 +56,7 @@ final class ActiveController implements BucketJobs.Host {
         /** Returns the latest committed state. */
         ControllerState getState();
 
-        /** Returns the cluster time of the last audited entry, or of a later snapshot that replaced the state. */
+        /** Returns the cluster time of the last audited entry or change of ACLs, or of a later snapshot that replaced the state. */
         long getLastChangeTimeMs();
 
         /** Reports that the first entry has committed, so that sessions can be opened. */

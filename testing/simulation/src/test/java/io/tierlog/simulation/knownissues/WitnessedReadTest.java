@@ -76,6 +76,19 @@ class WitnessedReadTest extends KnownIssueFixture {
         assertThat(offset).isCompletedWithValue(2L);
     }
 
+    @Test
+    void servesStoredRecordsAfterARestartInAStoreOutage() {
+        runForSeconds(5);
+        store.setOutage(true);
+        killBrokers(List.of(2));
+        startBrokers(List.of(2));
+        runForSeconds(10);
+        killBrokers(List.of(1));
+        simulation.runUntil(() -> getState(orders).leaderId() > 1);
+
+        assertThat(consumeValues(orders)).containsOnlyKeys(0L);
+    }
+
     /** No replica has a witnessed offset, and the leader waits for a snapshot. */
     @Test
     void servesStoredRecordsAfterRemoteAckIsEnabledInAStoreOutage() {
