@@ -23,7 +23,7 @@ after a full stop it jumped by the difference of the medians. That was wrong in 
   stamps the segments.
 - **One tick adds at most 10 s.** Plain monotonic time was not enough: a controller that outlives a lost quorum adds the whole outage in one
   tick, while brokers have stamped offset commits and producer state with the last tick before it. Entries a second old would have been as old
-  as the outage. For a broker without metadata, see [its own entry](bug-state-without-metadata-expires-early.md).
+  as the outage. For a broker without metadata, see [its own entry](bugs/state-without-metadata-expires-early.md).
 - `LogEntry.wallClockMs` stays in the format. 0.1.0 changed it in entries without records, and those must still advance the index on replay.
 - Skew is measured with a periodic message and not with log entries, because a replay of old entries would look like skew.
 

@@ -11,9 +11,9 @@ in the documents, and has a known issue and a test that is expected to fail. A *
 | New leaders within 2 s | Bug, while most brokers are slow, during a large metadata change (`AvailabilityIssuesTest`) and under a slowly applying controller (`MemberRecoveryTest`). The 3.9 s at full scale were a pause of delivery, which includes the clients' retries; the election was not timed |
 | A store outage does not affect groups | Slip. An election after the restart of all replicas seals the tail streams, and a load after a recovery reads objects. Both are needed to lose no commit |
 | Reads wait only for records on no replica's disk | Slip for compacted offsets (`ReplicaReader.isCompacted`) and readers, which exist only in the bucket. Bug for a search by time (`AvailabilityIssuesTest`) and for `read_committed` below a gap (`RemoteReadIssuesTest`) |
-| A restore is refused while the cluster runs | Bug. [Running brokers](bug-restore-misses-running-brokers.md) and [paused controllers](bug-restore-misses-paused-controllers.md) are now detected; paused brokers are not (`RecoveryCommandIssuesTest`) |
+| A restore is refused while the cluster runs | Bug. [Running brokers](bugs/restore-misses-running-brokers.md) and [paused controllers](bugs/restore-misses-paused-controllers.md) are now detected; paused brokers are not (`RecoveryCommandIssuesTest`) |
 | Deletions and changes of ACLs apply at once | Slip for readers, whose lease is 8 s. Bug for brokers that are cut off (`StaleMetadataIssuesTest`, `PartialFailureIssuesTest`) |
-| A connection that moves bytes is never closed | Slip. The handshake and the login have timeouts, and [trickled frames](bug-trickled-frames-block-uploads.md) are closed on purpose |
+| A connection that moves bytes is never closed | Slip. The handshake and the login have timeouts, and [trickled frames](bugs/trickled-frames-block-uploads.md) are closed on purpose |
 | No transaction outlives its timeout | Slip. A new coordinator adds `CLUSTER_TIME_LAG_MS`, 10 s, so that a stale cluster time shortens no timeout. The 30 s are the history check's tolerance |
 | `quarantine/` stays until an operator deletes it | Slip. `QuarantineReclaimer` deletes it for space, once it cannot hold a last copy |
 | A broker can always start with an empty directory | Slip, and a dangerous one: `brokers.md` now requires the consent of `status` |

@@ -1,6 +1,6 @@
 # What the bug fixes cost on the write and read paths
 
-The fixes in `bug-*.md` were measured together, against 5e2e89d8, and not one by one. Three alternating runs of each commit on an otherwise idle machine with 32 AMD EPYC cores:
+The fixes in `bugs/` were measured together, against 5e2e89d8, and not one by one. Three alternating runs of each commit on an otherwise idle machine with 32 AMD EPYC cores:
 three brokers with two cores each, and a store with 30 ms of latency. Each figure is the median, with the range.
 
 | Workload | 5e2e89d8 | With the fixes |

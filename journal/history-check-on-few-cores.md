@@ -18,7 +18,7 @@ The longest stall of `ROLL_BACK_ALL_DISKS`, whose limit is 90 s, with each clust
 
 In that last run, the other two cases had 26 and 23 s, and `TailHistoryTest` 23 s.
 
-**Fix.** CI gives each history test ten cores. No limit, timing, workload or seed has changed. The logs also showed [one bug](bug-leader-change-revives-departed-members.md), which prolongs a stall by up to 20 s but did not cause these failures.
+**Fix.** CI gives each history test ten cores. No limit, timing, workload or seed has changed. The logs also showed [one bug](bugs/leader-change-revives-departed-members.md), which prolongs a stall by up to 20 s but did not cause these failures.
 
 ## What failed
 

@@ -298,7 +298,7 @@ after a later `fsync` or `fdatasync` of the file. Every third `pwrite64` is dela
 A CI run failed `TailHistoryTest` and `LostSiteHistoryTest` with `NO_PROGRESS`: transactional producers had no commit for 91 to 105 s, and every other client stalled for 40 to 85 s.
 The same commit had passed on another machine, with half the duration of load. Two causes were found; the node logs of the failed run were not available.
 
-- [`partition recover --all`](bug-recovery-of-many-partitions.md) was most of each stall, and that is fixed.
+- [`partition recover --all`](bugs/recovery-of-many-partitions.md) was most of each stall, and that is fixed.
 - `.ci/run` ran all modules in one build. The six history tests are the first system tests, so they ran beside the simulator's one thread per core, although the build
   allots four cores to each cluster. A transaction of this workload takes 0.6 to 1 s on four cores and has a timeout of 5 s; in the failed run 19 were committed in 210 s.
   The system tests now start after the others. No limit, timing, workload or seed of a test has changed.

@@ -15,7 +15,7 @@ The metadata client's loop queues a task on each serving loop, and the heartbeat
 
 Three brokers with one processor each, on a shared machine at load 60, ran `bulk` (p99 3.2 s) and `fleet` at twice their capacity (p99 17 s),
 once each, and no loop waited 1.2 s. Creating 29,000 partitions then fenced the broker that finished last: the majority rule does not cover
-that one. So each 1,000 changed partitions of an image exempt one tick, up to 10 s, [from when the loop reaches it](bug-blocked-shard-keeps-leadership.md).
+that one. So each 1,000 changed partitions of an image exempt one tick, up to 10 s, [from when the loop reaches it](bugs/blocked-shard-keeps-leadership.md).
 
 ## Unreachable replication port
 

@@ -35,7 +35,7 @@ with a gap. The same list takes the complete objects of aborted uploads, which 0
 
 An object with an intact footer keeps its entry, even with damaged records, so that putting the original back repairs it. A placeholder cannot be
 repaired that way, because the entry's size and checksum are unknown. At first such an object was adopted at once, which
-[lost its intact copies](bug-recovery-deletes-copies-of-damaged-segment.md); now it stays detached too.
+[lost its intact copies](bugs/recovery-deletes-copies-of-damaged-segment.md); now it stays detached too.
 
 A hole can also be an upload that was skipped because its records were obsolete. At first the leader sent a skip beside the attachment, and whichever
 arrived first won: one left a placeholder for an object that never existed, the other hid intact segments in a gap. Now only the attachment decides. A

@@ -9,5 +9,5 @@ Three rules of the checker date from when acknowledgements did not wait for the 
 | `OLD_DISKS` waits a second before the rollback | It does not wait |
 
 `OLD_DISKS` still writes one acknowledged record to each partition before the rollback. Without that write, 2 of 300 seeds with disk incidents failed. In the one that was traced, the disks were elected without commits
-that nothing had witnessed, which the setting allows, but the checker counts every high watermark as committed. The other probably has the same cause. That experiment led to [a bug in ListOffsets](bug-listed-offset-is-reused.md). Scenarios cover
+that nothing had witnessed, which the setting allows, but the checker counts every high watermark as committed. The other probably has the same cause. That experiment led to [a bug in ListOffsets](bugs/listed-offset-is-reused.md). Scenarios cover
 the unwitnessed commits instead: `WitnessedReadTest` and `CoordinatorRollbackTest`.

@@ -17,7 +17,6 @@
         <include>LICENSE</include>
         <include>README.md</include>
         <include>docs/**</include>
-        <include>journal/**</include>
       </includes>
     </fileSet>
   </fileSets>

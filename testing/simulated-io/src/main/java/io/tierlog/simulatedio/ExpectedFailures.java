@@ -56,7 +56,7 @@ public final class ExpectedFailures implements InvocationInterceptor {
         if (!annotation.timingDependent()) {
             throw new AssertionError(
                     "The test passed, but has @ExpectedFailure(\"" + annotation.value()
-                            + "\"). If the bug is fixed, remove the annotation, assertPromise and the known issue in README.md");
+                            + "\"). If the bug is fixed, remove the annotation, assertPromise and its row in docs/known-issues.md");
         }
     }
 

@@ -19,7 +19,7 @@ class ReleaseArchiveTest {
     private static final String BUILD_SCRIPT = """
             set -e
             mkdir sources 'install directory'
-            (cd "$0" && tar -cf - *.md LICENSE docs journal pom.xml .mvn */*/pom.xml */*/src/main) | tar -xf - -C sources
+            (cd "$0" && tar -cf - *.md LICENSE docs pom.xml .mvn */*/pom.xml */*/src/main) | tar -xf - -C sources
             (cd sources && mvn -q -B package -DskipTests -pl product/cli -am)
             tar -xzf sources/product/cli/target/tierlog-*.tar.gz -C 'install directory' --strip-components=1
             rm -r sources
