@@ -18,8 +18,8 @@ public final class Metrics {
     /** One measurement; {@code name} is in Prometheus form with any labels, but without the {@code tierlog_} prefix. */
     public record Metric(String name, String help, Type type, DoubleSupplier source) {}
 
-    /** One named distribution of durations, in seconds. */
-    public record HistogramMetric(String name, String help, Histogram histogram) {}
+    /** One named distribution of durations, in seconds; {@code labels} is in Prometheus form, or empty. */
+    public record HistogramMetric(String name, String labels, String help, Histogram histogram) {}
 
     /** A metric whose series change; {@code source} returns the value for each list of {@link #formatLabel labels}. */
     public record Family(String name, String help, Type type, Supplier<Map<String, Double>> source) {}
@@ -42,8 +42,13 @@ public final class Metrics {
 
     /** Returns the histogram {@code name}, which all callers share. */
     public Histogram createHistogram(String name, String help) {
+        return createHistogram(name, "", help);
+    }
+
+    /** Returns the series of the histogram {@code name} with {@link #formatLabel labels}, which all callers share. */
+    public Histogram createHistogram(String name, String labels, String help) {
         return histograms
-                .computeIfAbsent(name, _ -> new HistogramMetric(name, help, new Histogram()))
+                .computeIfAbsent(name + "{" + labels, _ -> new HistogramMetric(name, labels, help, new Histogram()))
                 .histogram();
     }
 

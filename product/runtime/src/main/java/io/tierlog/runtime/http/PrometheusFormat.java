@@ -42,16 +42,18 @@ final class PrometheusFormat {
     private void writeHistogram(Metrics.HistogramMetric metric) {
         startFamily(metric.name(), metric.help(), "histogram");
         long[] bucketCounts = metric.histogram().getBucketCounts();
+        String labels = metric.labels().isEmpty() ? "" : "{" + metric.labels() + "}";
+        String bucketPrefix = metric.name() + "_bucket{" + (labels.isEmpty() ? "" : metric.labels() + ",") + "le=\"";
         long cumulativeCount = 0;
         for (int index = 0; index < bucketCounts.length; index++) {
             cumulativeCount += bucketCounts[index];
             double upperBound = index < Histogram.UPPER_BOUNDS.size()
                     ? Histogram.UPPER_BOUNDS.get(index).toNanos() / 1e9
                     : Double.POSITIVE_INFINITY;
-            writeSample(metric.name() + "_bucket{le=\"" + formatValue(upperBound) + "\"}", (double) cumulativeCount);
+            writeSample(bucketPrefix + formatValue(upperBound) + "\"}", (double) cumulativeCount);
         }
-        writeSample(metric.name() + "_sum", metric.histogram().getSumNanos() / 1e9);
-        writeSample(metric.name() + "_count", (double) cumulativeCount);
+        writeSample(metric.name() + "_sum" + labels, metric.histogram().getSumNanos() / 1e9);
+        writeSample(metric.name() + "_count" + labels, (double) cumulativeCount);
     }
 
     private void startFamily(String family, String help, String type) {

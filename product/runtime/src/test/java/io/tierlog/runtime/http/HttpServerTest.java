@@ -70,6 +70,8 @@ class HttpServerTest {
                 .recordDuration(Duration.ofMillis(2).toNanos());
         metrics.createHistogram("call_seconds", "Latency")
                 .recordDuration(Duration.ofSeconds(60).toNanos());
+        metrics.createHistogram("stage_seconds", "stage=\"a\"", "Stages").recordDurations(1_000_000, 2);
+        metrics.createHistogram("stage_seconds", "stage=\"b\"", "Stages");
 
         assertThat(getPath("/metrics"))
                 .contains(
@@ -79,7 +81,13 @@ class HttpServerTest {
                 tierlog_calls_total{api="b"} 1
                 """,
                         "tierlog_remaining_seconds +Inf\n",
-                        "tierlog_call_seconds_bucket{le=\"0.001\"} 0\ntierlog_call_seconds_bucket{le=\"0.002\"} 1\n",
+                        """
+                tierlog_stage_seconds_bucket{stage="a",le="+Inf"} 2
+                tierlog_stage_seconds_sum{stage="a"} 0.002
+                tierlog_stage_seconds_count{stage="a"} 2
+                tierlog_stage_seconds_bucket{stage="b",le="1.0E-4"} 0
+                """,
+                        "tierlog_call_seconds_bucket{le=\"0.0015\"} 0\ntierlog_call_seconds_bucket{le=\"0.002\"} 1\n",
                         """
                 tierlog_call_seconds_bucket{le="10"} 1
                 tierlog_call_seconds_bucket{le="+Inf"} 2
