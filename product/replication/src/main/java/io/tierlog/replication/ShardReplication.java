@@ -37,7 +37,6 @@ public final class ShardReplication {
     private final NodeEnvironment environment;
     private final EventLoop loop;
     private final LogStore logStore;
-    private final ControllerClient controller;
     private final RangeReader rangeReader;
     private final DiskBudget diskBudget;
     private final ClusterView cluster;
@@ -45,8 +44,8 @@ public final class ShardReplication {
     private final ShardLeaders leaders;
     private final ShardFollowers followers;
     private final PeerReads peerReads;
-    private final RetainedCopies retainedCopies;
     private final UnassignedLogs unassignedLogs;
+    private final ShardContext context;
     private final Map<PartitionId, PartitionReplication> replicas = new HashMap<>();
     private @Nullable Function<Connection, ConnectionHandler> transactionAcceptor;
 
@@ -70,11 +69,9 @@ public final class ShardReplication {
         this.loop = loop;
         this.pacing = new Pacing(environment.clock());
         this.logStore = logStore;
-        this.controller = controller;
         this.rangeReader = rangeReader;
         this.diskBudget = diskBudget;
         this.cluster = new ClusterView(brokerId);
-        this.retainedCopies = retainedCopies;
         this.unassignedLogs = new UnassignedLogs(cluster, controller, retainedCopies);
         ZstdCodec codec = new ZstdCodec(environment.allocator());
         this.leaders = new ShardLeaders(
@@ -89,6 +86,18 @@ public final class ShardReplication {
                 this::findLeader);
         this.peerReads = new PeerReads(environment, loop, cluster);
         this.followers = new ShardFollowers(environment, loop, cluster, logStore, pacing, codec, diskBudget);
+        this.context = new ShardContext(
+                environment,
+                loop,
+                cluster,
+                controller,
+                diskBudget,
+                leaders,
+                followers,
+                peerReads,
+                rangeReader,
+                retainedCopies,
+                unassignedLogs);
     }
 
     /** Returns the services of the replication listener: the pull services of all shards, then their repair and transaction services. */
@@ -134,22 +143,7 @@ public final class ShardReplication {
     public PartitionReplication openLog(
             LocalLog log, Topic topic, Partition partition, PartitionReplication.Listener listener) {
         PartitionReplication replica = new PartitionReplication(
-                environment,
-                loop,
-                cluster,
-                controller,
-                diskBudget,
-                leaders,
-                followers,
-                peerReads,
-                rangeReader,
-                retainedCopies,
-                unassignedLogs,
-                () -> replicas.remove(log.getPartitionId()),
-                log,
-                topic,
-                partition,
-                listener);
+                context, () -> replicas.remove(log.getPartitionId()), log, topic, partition, listener);
         log.setListener(replica);
         replica.takeOverLog();
         replicas.put(log.getPartitionId(), replica);
