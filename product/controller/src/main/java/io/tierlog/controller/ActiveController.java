@@ -7,7 +7,6 @@ import io.tierlog.common.io.Connection;
 import io.tierlog.common.io.EventLoop;
 import io.tierlog.common.io.NodeEnvironment;
 import io.tierlog.common.io.Worker;
-import io.tierlog.controller.ProposalQueue.Priority;
 import io.tierlog.controller.bucket.BucketJobs;
 import io.tierlog.controller.consensus.ConsensusLog;
 import io.tierlog.metadata.BrokerRegistration;
@@ -18,6 +17,7 @@ import io.tierlog.metadata.decision.EntryBuilder;
 import io.tierlog.metadata.decision.LogReports;
 import io.tierlog.metadata.rpc.BrokerStart;
 import io.tierlog.metadata.rpc.ControllerRequest;
+import io.tierlog.metadata.rpc.ProposalPriority;
 import io.tierlog.metadata.wire.AppliedPosition;
 import io.tierlog.metadata.wire.BrokerCondition;
 import io.tierlog.metadata.wire.BrokerMessage;
@@ -142,7 +142,7 @@ final class ActiveController implements BucketJobs.Host {
     }
 
     void start() {
-        proposals.submitDecision(Priority.FAILOVER, this::decideFirstEntry, () -> {
+        proposals.submitDecision(ProposalPriority.FAILOVER, this::decideFirstEntry, () -> {
             detector.startInitialTimeout();
             readers.startInitialDelay();
             periodicDecisions.start();
@@ -269,7 +269,9 @@ final class ActiveController implements BucketJobs.Host {
                         session,
                         register.start(),
                         () -> proposeInSession(
-                                session, Priority.FAILOVER, entry -> decideRegistration(entry, session, register)));
+                                session,
+                                ProposalPriority.FAILOVER,
+                                entry -> decideRegistration(entry, session, register)));
             case BrokerMessage.Request(long requestId, ControllerRequest.ReportCommittedLogs report) -> {
                 // The reports of all brokers share the entry of the next tick.
                 logReports.addCommittedLogs(report);
@@ -303,12 +305,12 @@ final class ActiveController implements BucketJobs.Host {
 
     @Override
     public void proposeDecision(Consumer<EntryBuilder> decision, Runnable onCommit) {
-        proposals.submitDecision(Priority.ADMINISTRATION, decision, onCommit);
+        proposals.submitDecision(ProposalPriority.ADMINISTRATION, decision, onCommit);
     }
 
     @Override
     public void confirmLeadership(Runnable onConfirmed) {
-        proposals.submitDecision(Priority.FAILOVER, _ -> {}, onConfirmed);
+        proposals.submitDecision(ProposalPriority.FAILOVER, _ -> {}, onConfirmed);
     }
 
     @Override
@@ -366,7 +368,7 @@ final class ActiveController implements BucketJobs.Host {
     }
 
     private void handleRequest(BrokerSession session, BrokerMessage.Request request) {
-        PartitionId partitionId = LogSurveys.findSurveyedPartition(request.request());
+        PartitionId partitionId = request.request().getTraits().surveyedPartition();
         if (partitionId == null) {
             prepareRequest(session, request, _ -> {});
         } else {
@@ -379,7 +381,8 @@ final class ActiveController implements BucketJobs.Host {
 
     private void prepareRequest(
             BrokerSession session, BrokerMessage.Request request, Consumer<MetadataImage> beforeDecision) {
-        CompletableFuture<Void> preparation = Objects.requireNonNull(bucketJobs).prepareRequest(request.request());
+        CompletableFuture<Void> preparation = Objects.requireNonNull(bucketJobs)
+                .prepareRequest(request.request().getTraits());
         if (preparation == null) {
             proposeRequest(session, request, beforeDecision);
         } else {
@@ -395,14 +398,14 @@ final class ActiveController implements BucketJobs.Host {
 
     private void proposeRequest(
             BrokerSession session, BrokerMessage.Request request, Consumer<MetadataImage> beforeDecision) {
-        proposeInSession(session, selectPriority(request.request()), entry -> {
+        proposeInSession(session, request.request().getTraits().priority(), entry -> {
             beforeDecision.accept(entry.getImage());
             Runnable reply = decideRequest(entry, session, request);
             return () -> propagation.submitReply(session, request.request(), reply);
         });
     }
 
-    private void proposeInSession(BrokerSession session, Priority priority, ProposalQueue.Proposal proposal) {
+    private void proposeInSession(BrokerSession session, ProposalPriority priority, ProposalQueue.Proposal proposal) {
         if (session.adjustPendingRequestCount(1) > MAX_PENDING_REQUESTS_PER_SESSION) {
             LOG.warn(
                     "Closing the session of broker {}: it has more than {} unanswered requests",
@@ -455,21 +458,5 @@ final class ActiveController implements BucketJobs.Host {
             return () -> session.sendMessage(new ControllerMessage.Rejection(
                     request.requestId(), e.getError().code(), String.valueOf(e.getMessage())));
         }
-    }
-
-    private static Priority selectPriority(ControllerRequest<?> request) {
-        return switch (request) {
-            case ControllerRequest.AlterPartition _,
-                    ControllerRequest.ResignLeadership _,
-                    ControllerRequest.RecordEpochStarts _,
-                    ControllerRequest.ReportLog _ -> Priority.FAILOVER;
-            case ControllerRequest.BeginUpload _,
-                    ControllerRequest.AbortUpload _,
-                    ControllerRequest.CommitSegment _,
-                    ControllerRequest.CommitPage _,
-                    ControllerRequest.ExpireSegments _,
-                    ControllerRequest.AdvanceLogStart _ -> Priority.TIERING;
-            default -> Priority.ADMINISTRATION;
-        };
     }
 }

@@ -3,7 +3,6 @@ package io.tierlog.controller;
 import io.tierlog.common.PartitionId;
 import io.tierlog.metadata.BrokerRegistration;
 import io.tierlog.metadata.MetadataImage;
-import io.tierlog.metadata.rpc.ControllerRequest;
 import io.tierlog.metadata.wire.BrokerMessage;
 import io.tierlog.metadata.wire.ControllerMessage;
 import java.time.Duration;
@@ -14,7 +13,6 @@ import java.util.Map;
 import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Asks every active broker whether it has a log of a partition, before each request of a recovery. The metadata does not name removed
@@ -37,16 +35,6 @@ final class LogSurveys {
         this.detector = detector;
         this.imageSupplier = imageSupplier;
         this.loop = loop;
-    }
-
-    /** Returns the partition that needs a survey before {@code request} is decided, or null. */
-    static @Nullable PartitionId findSurveyedPartition(ControllerRequest<?> request) {
-        return switch (request) {
-            case ControllerRequest.Attributed<?> attributed -> findSurveyedPartition(attributed.request());
-            case ControllerRequest.DescribeCopies describe -> describe.partitionId();
-            case ControllerRequest.RecoverPartition recover -> recover.partitionId();
-            default -> null;
-        };
     }
 
     /** Passes the answers by start id to {@code onComplete}, once all have arrived or {@link #TIMEOUT} has passed. */

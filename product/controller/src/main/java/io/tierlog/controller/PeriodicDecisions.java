@@ -2,11 +2,11 @@ package io.tierlog.controller;
 
 import io.tierlog.common.StoreAccess;
 import io.tierlog.common.io.EventLoop;
-import io.tierlog.controller.ProposalQueue.Priority;
 import io.tierlog.metadata.BrokerRegistration;
 import io.tierlog.metadata.MetadataImage;
 import io.tierlog.metadata.decision.EntryBuilder;
 import io.tierlog.metadata.decision.PartitionRates;
+import io.tierlog.metadata.rpc.ProposalPriority;
 import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -67,7 +67,7 @@ final class PeriodicDecisions {
             return;
         }
         statusProposalQueued = true;
-        proposals.submitProposal(Priority.FAILOVER, entry -> {
+        proposals.submitProposal(ProposalPriority.FAILOVER, entry -> {
             statusProposalQueued = false;
             List<FailureDetector.StatusChange> changes = detector.findStatusChanges(entry.getImage());
             changes.forEach(change -> entry.changeBrokerStatus(
@@ -90,7 +90,7 @@ final class PeriodicDecisions {
 
     private void proposeTick() {
         proposals.submitDecision(
-                Priority.FAILOVER,
+                ProposalPriority.FAILOVER,
                 this::decideTick,
                 () -> loop.schedule(config.clusterTimeInterval(), this::proposeTick));
     }

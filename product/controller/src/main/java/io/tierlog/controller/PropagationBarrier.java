@@ -4,6 +4,7 @@ import io.tierlog.metadata.BrokerRegistration;
 import io.tierlog.metadata.MetadataImage;
 import io.tierlog.metadata.MetadataRecord;
 import io.tierlog.metadata.rpc.ControllerRequest;
+import io.tierlog.metadata.rpc.RequestTraits;
 import io.tierlog.metadata.wire.LogEntry;
 import java.util.ArrayDeque;
 import java.util.function.Supplier;
@@ -43,22 +44,12 @@ final class PropagationBarrier {
     void submitReply(BrokerSession session, ControllerRequest<?> request, Runnable response) {
         ControllerRequest<?> change =
                 request instanceof ControllerRequest.Attributed<?> attributed ? attributed.request() : request;
-        Runnable reply = ControllerRequest.mayAwaitFencedBrokers(change)
-                ? () -> awaitFencedBrokers(session, change, response)
-                : response;
-        switch (change) {
-            case ControllerRequest.DeleteTopic _,
-                    ControllerRequest.UndeleteTopic _,
-                    ControllerRequest.PurgeTopic _,
-                    ControllerRequest.AlterTopicSettings _,
-                    ControllerRequest.AlterAcls _,
-                    ControllerRequest.AlterScramCredential _ -> delayReply(++currentRound, session, reply);
-            // Without a requester it trims an internal topic.
-            case ControllerRequest.AdvanceLogStart _
-            when request instanceof ControllerRequest.Attributed<?> -> delayReply(++currentRound, session, reply);
-            // The name may be that of a topic whose deletion is not yet acknowledged.
-            case ControllerRequest.CreateTopic _ -> delayReply(currentRound, session, reply);
-            default -> reply.run();
+        Runnable guardedResponse = () -> awaitFencedBrokers(session, change, response);
+        switch (request.getTraits().barrier()) {
+            case NONE -> response.run();
+            case APPLIED -> delayReply(++currentRound, session, response);
+            case REVOKED -> delayReply(++currentRound, session, guardedResponse);
+            case EARLIER_DELETIONS -> delayReply(currentRound, session, guardedResponse);
         }
     }
 
@@ -94,7 +85,7 @@ final class PropagationBarrier {
     }
 
     private void awaitFencedBrokers(BrokerSession session, ControllerRequest<?> change, Runnable reply) {
-        if (change instanceof ControllerRequest.CreateTopic
+        if (change.getTraits().barrier() == RequestTraits.ReplyBarrier.EARLIER_DELETIONS
                 && confirmedReplies.stream()
                         .noneMatch(earlier -> earlier.change() instanceof ControllerRequest.DeleteTopic)) {
             reply.run();

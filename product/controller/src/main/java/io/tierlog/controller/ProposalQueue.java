@@ -5,6 +5,7 @@ import io.tierlog.metadata.MetadataRecord;
 import io.tierlog.metadata.codec.MetadataCodec;
 import io.tierlog.metadata.decision.DecisionInputs;
 import io.tierlog.metadata.decision.EntryBuilder;
+import io.tierlog.metadata.rpc.ProposalPriority;
 import io.tierlog.metadata.wire.LogEntry;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -22,15 +23,6 @@ import org.jspecify.annotations.Nullable;
  * the leadership for rejections and read barriers. Owned by the controller's loop, for one leadership.
  */
 final class ProposalQueue {
-    /** The order in which waiting proposals are decided. */
-    enum Priority {
-        /** Changes of brokers, leaders and ISRs. */
-        FAILOVER,
-        ADMINISTRATION,
-        /** Uploads, retention and deletion. */
-        TIERING
-    }
-
     /** One decision. Its entry may never commit, so whatever depends on that belongs to the action that it returns. */
     interface Proposal {
         /** Adds the decision's records to {@code entry}, and returns the action to run after their commit. */
@@ -50,7 +42,7 @@ final class ProposalQueue {
     private final long leadershipId;
     private final DecisionInputs inputs;
     private final Consumer<String> failureHandler;
-    private final Map<Priority, ArrayDeque<Proposal>> queues = new EnumMap<>(Priority.class);
+    private final Map<ProposalPriority, ArrayDeque<Proposal>> queues = new EnumMap<>(ProposalPriority.class);
 
     private boolean busy;
 
@@ -72,18 +64,18 @@ final class ProposalQueue {
         this.inputs = inputs;
         this.failureHandler = failureHandler;
 
-        for (Priority priority : Priority.values()) {
+        for (ProposalPriority priority : ProposalPriority.values()) {
             queues.put(priority, new ArrayDeque<>());
         }
     }
 
-    void submitProposal(Priority priority, Proposal proposal) {
+    void submitProposal(ProposalPriority priority, Proposal proposal) {
         Objects.requireNonNull(queues.get(priority)).add(proposal);
         scheduleEntry();
     }
 
     /** Submits a decision that has no effect besides its records. */
-    void submitDecision(Priority priority, Consumer<EntryBuilder> decision, Runnable onCommit) {
+    void submitDecision(ProposalPriority priority, Consumer<EntryBuilder> decision, Runnable onCommit) {
         submitProposal(priority, entry -> {
             decision.accept(entry);
             return onCommit;

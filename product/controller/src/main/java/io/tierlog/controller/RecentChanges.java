@@ -7,6 +7,7 @@ import io.tierlog.metadata.Topic;
 import io.tierlog.metadata.access.AclEntry;
 import io.tierlog.metadata.access.AclFilter;
 import io.tierlog.metadata.rpc.ChangeOrigin.Arrival;
+import io.tierlog.metadata.rpc.ChangedResource;
 import io.tierlog.metadata.rpc.ControllerRequest;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -15,7 +16,6 @@ import java.util.List;
 import java.util.SequencedMap;
 import java.util.UUID;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 import org.apache.kafka.common.acl.AclBinding;
 import org.apache.kafka.common.acl.AclBindingFilter;
 import org.apache.kafka.common.protocol.Errors;
@@ -33,16 +33,7 @@ final class RecentChanges {
 
     private static final int MAX_ACL_REMOVAL_COUNT = 10_000;
 
-    /** A topic is identified by its name, because a delayed request resolves the name to the re-created topic. */
-    private record TopicResource(String name) {}
-
     private record PartitionResource(String topicName, int index) {}
-
-    private record HoldResource(String name) {}
-
-    private record BrokerResource(int brokerId) {}
-
-    private record UserResource(String name) {}
 
     /** A filter can be meant for a binding that does not exist yet, so it supersedes every delayed addition that it matches. */
     private record AclRemoval(AclBindingFilter filter, LastChange change) {}
@@ -68,12 +59,14 @@ final class RecentChanges {
             return decision.get();
         }
         Arrival arrival = attributed.arrival();
-        List<?> resources = listResources(image, attributed.request());
+        List<?> resources = request.getTraits().resources().stream()
+                .map(resource -> resolveResource(image, resource))
+                .toList();
         if (arrival != null) {
             for (Object resource : resources) {
                 requireNoLaterChange(resource, arrival);
                 if (resource instanceof PartitionResource partition) {
-                    requireNoLaterChange(new TopicResource(partition.topicName()), arrival);
+                    requireNoLaterChange(new ChangedResource.TopicName(partition.topicName()), arrival);
                 }
             }
         }
@@ -129,45 +122,14 @@ final class RecentChanges {
         }
     }
 
-    private static List<?> listResources(MetadataImage image, ControllerRequest<?> request) {
-        return switch (request) {
-            case ControllerRequest.CreateTopic create
-            when !create.validateOnly() -> List.of(new TopicResource(create.name()));
-            case ControllerRequest.DeleteTopic delete -> listTopic(image, delete.topicId());
-            case ControllerRequest.UndeleteTopic undelete ->
-                List.of(new TopicResource(getTopicName(image, undelete.topicId())), new TopicResource(undelete.name()));
-            case ControllerRequest.PurgeTopic purge -> listTopic(image, purge.topicId());
-            case ControllerRequest.CreatePartitions create
-            when !create.validateOnly() -> listTopic(image, create.topicId());
-            case ControllerRequest.AlterTopicSettings alter
-            when !alter.validateOnly() -> listTopic(image, alter.topicId());
-            case ControllerRequest.AdvanceLogStart advance -> listPartition(image, advance.partitionId());
-            case ControllerRequest.ReassignPartition reassign -> listPartition(image, reassign.partitionId());
-            case ControllerRequest.RecoverPartition recover -> listPartition(image, recover.partitionId());
-            case ControllerRequest.DiscardObject discard -> listPartition(image, discard.partitionId());
-            case ControllerRequest.DiscardTail discard
-            when !discard.validateOnly() -> listPartition(image, discard.partitionId());
-            case ControllerRequest.CreateHold create ->
-                List.of(new HoldResource(create.hold().name()));
-            case ControllerRequest.DeleteHold delete -> List.of(new HoldResource(delete.name()));
-            case ControllerRequest.SetBrokerDrained drain -> List.of(new BrokerResource(drain.brokerId()));
-            case ControllerRequest.UnregisterBroker unregister -> List.of(new BrokerResource(unregister.brokerId()));
-            case ControllerRequest.AlterScramCredential alter ->
-                List.of(new UserResource(alter.identity().userName()));
-            case ControllerRequest.AlterAcls alter ->
-                Stream.concat(alter.addedAcls().stream(), alter.removedAcls().stream())
-                        .toList();
-            case ControllerRequest.AlterQuotas alter when !alter.validateOnly() -> List.of(alter.entity());
-            default -> List.of();
-        };
-    }
-
-    private static List<?> listTopic(MetadataImage image, UUID topicId) {
-        return List.of(new TopicResource(getTopicName(image, topicId)));
-    }
-
-    private static List<?> listPartition(MetadataImage image, PartitionId partitionId) {
-        return List.of(new PartitionResource(getTopicName(image, partitionId.topicId()), partitionId.index()));
+    /** A topic is identified by its name, because a delayed request resolves the name to the re-created topic. */
+    private static Object resolveResource(MetadataImage image, ChangedResource resource) {
+        if (resource instanceof ChangedResource.TopicId(UUID topicId)) {
+            return new ChangedResource.TopicName(getTopicName(image, topicId));
+        }
+        return resource instanceof ChangedResource.Partition(PartitionId partitionId)
+                ? new PartitionResource(getTopicName(image, partitionId.topicId()), partitionId.index())
+                : resource;
     }
 
     private static String getTopicName(MetadataImage image, UUID topicId) {

@@ -4,6 +4,7 @@ import io.tierlog.common.RequestException;
 import io.tierlog.metadata.decision.EntryBuilder;
 import io.tierlog.metadata.decision.LogReports;
 import io.tierlog.metadata.rpc.ControllerRequest.ReportLog;
+import io.tierlog.metadata.rpc.ProposalPriority;
 import java.util.HashSet;
 import java.util.Set;
 
@@ -23,7 +24,7 @@ final class RepeatedReports {
 
     void submitReport(ReportLog report) {
         if (queuedReports.add(report)) {
-            proposals.submitDecision(ProposalQueue.Priority.TIERING, entry -> decideReport(entry, report), () -> {});
+            proposals.submitDecision(ProposalPriority.TIERING, entry -> decideReport(entry, report), () -> {});
         }
     }
 

@@ -415,46 +415,22 @@ final class FakeBroker implements CoordinatorHost {
     }
 
     private void publishImage() {
-        RemoteLog remoteLog = new RemoteLog(
-                logStartOffset,
-                remoteEndOffset,
-                List.of(),
-                List.of(),
-                List.of(),
-                List.copyOf(gaps),
-                List.of(),
-                List.of(),
-                supersededOffset,
-                RemoteLog.NO_RESERVATION,
-                List.of(),
-                null,
-                0,
-                List.of(),
-                0,
-                0,
-                0,
-                null);
+        RemoteLog remoteLog = RemoteLog.EMPTY.withChanges(log -> {
+            log.logStartOffset = logStartOffset;
+            log.endOffset = remoteEndOffset;
+            log.gaps = List.copyOf(gaps);
+            log.supersededOffset = supersededOffset;
+        });
         storeTopic(Topic.OFFSETS_TOPIC_NAME, List.of(new Partition(createState(), remoteLog)));
-        MetadataImage next = new MetadataImage(
-                image.clusterId(),
-                image.bucketId(),
-                image.featureLevel(),
-                0,
-                image.position(),
-                clusterTimeMs,
-                image.brokers(),
-                topics,
-                topicIds,
-                0,
-                image.firstTrackedProducerId(),
-                image.remoteAckDefault(),
-                image.deletionQueue().withEnabled(isDeletionEnabled),
-                image.unpublishedGaps(),
-                image.accessControl(),
-                image.committedLogs(),
-                image.restoreState(),
-                TailStreams.EMPTY,
-                image.auditLog());
+        MetadataImage next = image.withChanges(copy -> {
+            copy.generation = 0;
+            copy.clusterTimeMs = clusterTimeMs;
+            copy.topics = topics;
+            copy.topicIdsByName = topicIds;
+            copy.nextProducerId = 0;
+            copy.deletionQueue = image.deletionQueue().withEnabled(isDeletionEnabled);
+            copy.tail = TailStreams.EMPTY;
+        });
         loop.execute(() -> {
             image = next;
             imageListener.run();

@@ -5,83 +5,21 @@ import io.tierlog.common.PartitionId;
 import io.tierlog.metadata.MetadataImage.UnpublishedGap;
 import io.tierlog.metadata.PendingDeletion.Reason;
 import io.tierlog.metadata.PendingDeletion.Target;
-import io.tierlog.metadata.access.AccessControl;
 import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
-import org.pcollections.TreePMap;
 
 /** Applies the records of one entry. All collections are persistent, so a change copies only its path. */
-final class ImageBuilder {
-    private final MetadataPosition position;
+final class ImageBuilder extends ImageComponents {
     private final Consumer<UUID> topicListener;
-    private final int generation;
-    private UUID clusterId;
-    private @Nullable UUID bucketId;
-    private int featureLevel;
-    private long clusterTimeMs;
-    private TreePMap<Integer, BrokerRegistration> brokers;
-    private TreePMap<UUID, Topic> topics;
-    private TreePMap<String, UUID> topicIdsByName;
-    private long nextProducerId;
-    private long firstTrackedProducerId;
-    private boolean remoteAckDefault;
-    private DeletionQueue deletionQueue;
-    private TreePMap<PartitionId, UnpublishedGap> unpublishedGaps;
-    private AccessControl accessControl;
-    private AuditLog auditLog;
-    private TreePMap<PartitionId, CommittedLog> committedLogs;
-    private @Nullable RestoreState restoreState;
-    private TailStreams tail;
 
     ImageBuilder(MetadataImage image, MetadataPosition position, Consumer<UUID> topicListener) {
-        this.topicListener = topicListener;
+        super(image);
         this.position = position;
-        generation = image.generation();
-        clusterId = image.clusterId();
-        bucketId = image.bucketId();
-        featureLevel = image.featureLevel();
-        clusterTimeMs = image.clusterTimeMs();
-        brokers = image.brokers();
-        topics = image.topics();
-        topicIdsByName = image.topicIdsByName();
-        nextProducerId = image.nextProducerId();
-        firstTrackedProducerId = image.firstTrackedProducerId();
-        remoteAckDefault = image.remoteAckDefault();
-        deletionQueue = image.deletionQueue();
-        unpublishedGaps = image.unpublishedGaps();
-        accessControl = image.accessControl();
-        auditLog = image.auditLog();
-        committedLogs = image.committedLogs();
-        restoreState = image.restoreState();
-        tail = image.tail();
-    }
-
-    MetadataImage buildImage() {
-        return new MetadataImage(
-                clusterId,
-                bucketId,
-                featureLevel,
-                generation,
-                position,
-                clusterTimeMs,
-                brokers,
-                topics,
-                topicIdsByName,
-                nextProducerId,
-                firstTrackedProducerId,
-                remoteAckDefault,
-                deletionQueue,
-                unpublishedGaps,
-                accessControl,
-                committedLogs,
-                restoreState,
-                tail,
-                auditLog);
+        this.topicListener = topicListener;
     }
 
     void applyRecord(MetadataRecord record) {

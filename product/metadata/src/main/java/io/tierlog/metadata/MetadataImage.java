@@ -49,26 +49,7 @@ public record MetadataImage(
         AuditLog auditLog) {
 
     /** The state before the first entry. */
-    public static final MetadataImage EMPTY = new MetadataImage(
-            new UUID(0, 0),
-            null,
-            FeatureLevels.FIRST_LEVEL,
-            0,
-            MetadataPosition.NONE,
-            0,
-            TreePMap.empty(),
-            TreePMap.empty(),
-            TreePMap.empty(),
-            0,
-            0,
-            false,
-            DeletionQueue.EMPTY,
-            TreePMap.empty(),
-            AccessControl.EMPTY,
-            TreePMap.empty(),
-            null,
-            TailStreams.EMPTY,
-            AuditLog.EMPTY);
+    public static final MetadataImage EMPTY = new ImageComponents().buildImage();
 
     /** Offsets that recovery skipped, and the index of the entry that recorded them. */
     public record UnpublishedGap(OffsetRange offsets, long index) {}
@@ -89,26 +70,17 @@ public record MetadataImage(
     /** Returns this image with other nodes and partition states, as a reader presents it to clients. */
     public MetadataImage withPlacement(
             TreePMap<Integer, BrokerRegistration> newBrokers, TreePMap<UUID, Topic> newTopics) {
-        return new MetadataImage(
-                clusterId,
-                bucketId,
-                featureLevel,
-                generation,
-                position,
-                clusterTimeMs,
-                newBrokers,
-                newTopics,
-                topicIdsByName,
-                nextProducerId,
-                firstTrackedProducerId,
-                remoteAckDefault,
-                deletionQueue,
-                unpublishedGaps,
-                accessControl,
-                committedLogs,
-                restoreState,
-                tail,
-                auditLog);
+        return withChanges(copy -> {
+            copy.brokers = newBrokers;
+            copy.topics = newTopics;
+        });
+    }
+
+    /** Returns a copy with the components that {@code change} assigns. */
+    public MetadataImage withChanges(Consumer<ImageComponents> change) {
+        ImageComponents copy = new ImageComponents(this);
+        change.accept(copy);
+        return copy.buildImage();
     }
 
     public boolean isFormatted() {

@@ -5,6 +5,7 @@ import io.tierlog.common.LogPosition;
 import io.tierlog.common.OffsetRange;
 import io.tierlog.common.format.AddedField;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -58,36 +59,13 @@ public record RemoteLog(
     /** The smallest reservation, and the smallest gap. */
     public static final long MIN_RESERVED_OFFSET_COUNT = 1L << 24;
 
-    public static final RemoteLog EMPTY = new RemoteLog(0, 0, List.of(), List.of(), List.of(), List.of(), List.of());
+    public static final RemoteLog EMPTY = new RemoteLogComponents().buildRemoteLog();
 
-    /** Creates a chain without detached segments and without a reservation. */
-    public RemoteLog(
-            long logStartOffset,
-            long endOffset,
-            List<PageReference> pages,
-            List<RemoteSegment> segments,
-            List<EpochStart> epochs,
-            List<OffsetRange> gaps,
-            List<OpenUpload> openUploads) {
-        this(
-                logStartOffset,
-                endOffset,
-                pages,
-                segments,
-                epochs,
-                gaps,
-                openUploads,
-                List.of(),
-                0,
-                NO_RESERVATION,
-                List.of(),
-                null,
-                0,
-                List.of(),
-                0,
-                0,
-                0,
-                null);
+    /** Returns a copy with the components that {@code change} assigns. */
+    public RemoteLog withChanges(Consumer<RemoteLogComponents> change) {
+        RemoteLogComponents copy = new RemoteLogComponents(this);
+        change.accept(copy);
+        return copy.buildRemoteLog();
     }
 
     /** Returns the exclusive end of the last segment, hidden or not, or 0 without one. */
@@ -100,25 +78,7 @@ public record RemoteLog(
 
     /** Returns the chain of a new partition, whose leader may assign the offsets below {@code reservedEndOffset}. */
     public static RemoteLog createEmpty(long reservedEndOffset) {
-        return new RemoteLog(
-                0,
-                0,
-                List.of(),
-                List.of(),
-                List.of(),
-                List.of(),
-                List.of(),
-                List.of(),
-                0,
-                reservedEndOffset,
-                List.of(),
-                null,
-                0,
-                List.of(),
-                0,
-                0,
-                0,
-                null);
+        return EMPTY.withChanges(log -> log.reservedEndOffset = reservedEndOffset);
     }
 
     /** Returns the exclusive limit of the offsets that any leader has assigned or may assign. */

@@ -17,71 +17,22 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Changes one {@link RemoteLog}. Every object that leaves it is passed to {@code deletionSink}. */
-final class RemoteLogBuilder {
+final class RemoteLogBuilder extends RemoteLogComponents {
     private final BiConsumer<Target, Reason> deletionSink;
-    private long logStartOffset;
-    private long endOffset;
-    private List<PageReference> pages;
-    private List<RemoteSegment> segments;
-    private List<EpochStart> epochs;
-    private List<OffsetRange> gaps;
-    private List<OpenUpload> openUploads;
-    private List<RemoteSegment> detachedSegments;
-    private long supersededOffset;
-    private long reservedEndOffset;
-    private long holeEndOffset;
-    private long undeletedEndOffset;
-    private long lostEndOffset;
-    private long lostUploadEndOffset;
-    private @Nullable SavedProducers savedProducers;
-    private List<HiddenRange> hiddenRanges;
     private long retainedStartOffset;
-    private @Nullable CompactionState compaction;
-    private List<OffsetRange> damagedRanges;
 
     RemoteLogBuilder(RemoteLog log, BiConsumer<Target, Reason> deletionSink) {
+        super(log);
         this.deletionSink = deletionSink;
-        logStartOffset = log.logStartOffset();
-        endOffset = log.endOffset();
-        pages = log.pages();
-        segments = log.segments();
-        epochs = log.epochs();
-        gaps = log.gaps();
-        openUploads = log.openUploads();
-        detachedSegments = log.detachedSegments();
-        supersededOffset = log.supersededOffset();
-        reservedEndOffset = log.reservedEndOffset();
-        hiddenRanges = log.hiddenRanges();
-        undeletedEndOffset = log.undeletedEndOffset();
         lostEndOffset = log.findLostEndOffset();
-        lostUploadEndOffset = log.lostUploadEndOffset();
-        savedProducers = log.savedProducers();
         retainedStartOffset = log.getRetainedStartOffset();
-        compaction = log.compaction();
-        holeEndOffset = log.holeEndOffset();
-        damagedRanges = log.damagedRanges();
     }
 
-    RemoteLog buildRemoteLog() {
-        return new RemoteLog(
-                logStartOffset,
-                endOffset,
-                pages,
-                segments,
-                epochs,
-                gaps,
-                openUploads,
-                removeElements(detachedSegments, segment -> segment.startOffset() < endOffset),
-                supersededOffset,
-                reservedEndOffset,
-                hiddenRanges,
-                compaction,
-                holeEndOffset,
-                removeElements(damagedRanges, range -> range.endOffset() <= retainedStartOffset),
-                undeletedEndOffset,
-                lostEndOffset,
-                lostUploadEndOffset,
-                savedProducers);
+    @Override
+    public RemoteLog buildRemoteLog() {
+        detachedSegments = removeElements(detachedSegments, segment -> segment.startOffset() < endOffset);
+        damagedRanges = removeElements(damagedRanges, range -> range.endOffset() <= retainedStartOffset);
+        return super.buildRemoteLog();
     }
 
     void saveProducers(SavedProducers producers) {

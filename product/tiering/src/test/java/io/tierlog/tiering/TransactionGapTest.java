@@ -39,14 +39,12 @@ class TransactionGapTest {
         appendMarker(5, false);
         closeSegment();
         List<RemoteSegment> entries = fixture.listEntries(0);
-        RemoteLog remoteLog = new RemoteLog(
-                0,
-                12,
-                List.of(),
-                List.of(entries.get(0), entries.get(2), entries.get(3)),
-                fixture.getRemoteLog(0).epochs(),
-                List.of(new OffsetRange(5, 6)),
-                List.of());
+        RemoteLog remoteLog = RemoteLog.EMPTY.withChanges(log -> {
+            log.endOffset = 12;
+            log.segments = List.of(entries.get(0), entries.get(2), entries.get(3));
+            log.epochs = fixture.getRemoteLog(0).epochs();
+            log.gaps = List.of(new OffsetRange(5, 6));
+        });
         PartitionTiering tiering = fixture.leader.tieredLogs.getFirst();
         fixture.leader.runOnShard(
                 () -> tiering.updateMetadata(fixture.controller.image.getTopic(fixture.topicId), remoteLog));

@@ -123,14 +123,12 @@ class VerificationTest {
         MetadataImage image = fixture.controller.image;
         Topic topic = image.getTopic(fixture.topicId);
         RemoteLog log = fixture.getRemoteLog(0);
-        RemoteLog brokenLog = new RemoteLog(
-                0,
-                log.endOffset(),
-                log.pages(),
-                log.segments().subList(1, log.segments().size()),
-                log.epochs(),
-                List.of(),
-                List.of());
+        RemoteLog brokenLog = RemoteLog.EMPTY.withChanges(copy -> {
+            copy.endOffset = log.endOffset();
+            copy.pages = log.pages();
+            copy.segments = log.segments().subList(1, log.segments().size());
+            copy.epochs = log.epochs();
+        });
         Topic brokenTopic = new Topic(
                 topic.topicId(),
                 topic.name(),

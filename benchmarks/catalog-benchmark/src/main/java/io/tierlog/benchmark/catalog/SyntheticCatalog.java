@@ -13,6 +13,7 @@ import io.tierlog.metadata.PageReference;
 import io.tierlog.metadata.Partition;
 import io.tierlog.metadata.PartitionState;
 import io.tierlog.metadata.RemoteLog;
+import io.tierlog.metadata.RemoteLogComponents;
 import io.tierlog.metadata.RemoteSegment;
 import io.tierlog.metadata.TailStreams;
 import io.tierlog.metadata.Topic;
@@ -96,29 +97,18 @@ final class SyntheticCatalog {
                         createStoppedState(topic.partitions().get(index).state()),
                         writeChain(new PartitionId(topic.topicId(), index))))
                 .toList();
-        return new MetadataImage(
-                clusterId,
-                bucketId,
-                image.featureLevel(),
-                image.generation(),
-                MetadataPosition.NONE,
-                startTimeMs,
-                image.brokers(),
-                image.topics()
-                        .plus(
-                                topic.topicId(),
-                                new Topic(topic.topicId(), TOPIC, topic.config(), TreePVector.from(partitions))),
-                image.topicIdsByName(),
-                image.nextProducerId(),
-                image.firstTrackedProducerId(),
-                image.remoteAckDefault(),
-                image.deletionQueue(),
-                image.unpublishedGaps(),
-                image.accessControl(),
-                image.committedLogs(),
-                image.restoreState(),
-                TailStreams.EMPTY,
-                AuditLog.EMPTY);
+        return image.withChanges(copy -> {
+            copy.clusterId = clusterId;
+            copy.bucketId = bucketId;
+            copy.position = MetadataPosition.NONE;
+            copy.clusterTimeMs = startTimeMs;
+            copy.topics = image.topics()
+                    .plus(
+                            topic.topicId(),
+                            new Topic(topic.topicId(), TOPIC, topic.config(), TreePVector.from(partitions)));
+            copy.tail = TailStreams.EMPTY;
+            copy.auditLog = AuditLog.EMPTY;
+        });
     }
 
     List<ExpiringSegment> getExpiringSegments(int partitionIndex) {
@@ -225,14 +215,12 @@ final class SyntheticCatalog {
             pageBytes.add(page.content().length);
             pages.add(page.reference());
         }
-        return new RemoteLog(
-                0,
-                offset,
-                pages,
-                List.copyOf(entries.subList(pagedCount, entries.size())),
-                epochs,
-                List.of(),
-                List.of());
+        RemoteLogComponents log = new RemoteLogComponents();
+        log.endOffset = offset;
+        log.pages = pages;
+        log.segments = List.copyOf(entries.subList(pagedCount, entries.size()));
+        log.epochs = epochs;
+        return log.buildRemoteLog();
     }
 
     private RemoteSegment createEntry(SegmentFooter.Identity identity, int index, SplittableRandom random) {

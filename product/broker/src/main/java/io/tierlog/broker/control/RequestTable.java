@@ -49,7 +49,7 @@ final class RequestTable {
     }
 
     void addRequest(ControllerRequest<?> request, CompletableFuture<Object> result) {
-        Window window = ControllerRequest.mayAwaitFencedBrokers(request) ? delayedWindow : promptWindow;
+        Window window = request.getTraits().barrier().mayAwaitFencedBrokers() ? delayedWindow : promptWindow;
         if (window.waitingRequests.size() >= MAX_WAITING_REQUESTS) {
             result.completeExceptionally(
                     new TimeoutException(MAX_WAITING_REQUESTS + " requests are already waiting for the controller"));

@@ -13,7 +13,7 @@ import io.tierlog.metadata.OpenUpload;
 import io.tierlog.metadata.Partition;
 import io.tierlog.metadata.decision.AbortedUploads;
 import io.tierlog.metadata.decision.EntryBuilder;
-import io.tierlog.metadata.rpc.ControllerRequest;
+import io.tierlog.metadata.rpc.RequestTraits;
 import io.tierlog.objectformat.MetadataListing;
 import io.tierlog.objectformat.TailKey;
 import io.tierlog.objectstore.ObjectStore;
@@ -155,17 +155,14 @@ public final class BucketJobs {
     }
 
     /**
-     * Starts the work on the bucket that must precede the decision of {@code request}, and returns null if there is none.
+     * Starts the work on the bucket that must precede the decision of a request with {@code traits}, and returns null if there is none.
      * The future completes on the loop.
      */
-    public @Nullable CompletableFuture<Void> prepareRequest(ControllerRequest<?> request) {
-        return switch (request) {
-            case ControllerRequest.Attributed<?> attributed -> prepareRequest(attributed.request());
-            case ControllerRequest.ConfirmSnapshot _ -> publisher.awaitRequiredChanges();
-            case ControllerRequest.DescribeCopies describe -> searchBucket(describe.partitionId());
-            case ControllerRequest.RecoverPartition recover -> searchBucket(recover.partitionId());
-            default -> null;
-        };
+    public @Nullable CompletableFuture<Void> prepareRequest(RequestTraits traits) {
+        if (traits.awaitsSnapshot()) {
+            return publisher.awaitRequiredChanges();
+        }
+        return traits.surveyedPartition() == null ? null : searchBucket(traits.surveyedPartition());
     }
 
     private @Nullable CompletableFuture<Void> searchBucket(PartitionId partitionId) {

@@ -12,20 +12,16 @@ import com.fasterxml.jackson.databind.jsontype.NamedType;
 import com.fasterxml.jackson.databind.util.StdConverter;
 import com.fasterxml.jackson.dataformat.smile.SmileGenerator;
 import com.fasterxml.jackson.dataformat.smile.databind.SmileMapper;
-import io.tierlog.common.OffsetRange;
-import io.tierlog.common.format.AddedField;
 import io.tierlog.common.format.BlobFormat;
 import io.tierlog.metadata.MetadataImage;
 import io.tierlog.metadata.MetadataRecord;
 import io.tierlog.metadata.PendingDeletion;
-import io.tierlog.metadata.TailStream;
 import io.tierlog.metadata.TopicConfig;
 import io.tierlog.metadata.rpc.ControllerRequest;
-import io.tierlog.metadata.rpc.PartitionCopies;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.lang.reflect.ParameterizedType;
 import java.util.List;
-import java.util.Objects;
 import java.util.SortedMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -63,14 +59,9 @@ public final class MetadataCodec {
     @JsonTypeInfo(use = JsonTypeInfo.Id.NAME, include = JsonTypeInfo.As.WRAPPER_OBJECT)
     private interface NamedSubtypes {}
 
-    /** At most one component is set; none stands for {@link ControllerRequest.Done}. */
     record Result(
-            ControllerRequest.@Nullable ProducerIdBlock producerIds,
-            ControllerRequest.@Nullable CreatedTopic topic,
-            @Nullable OffsetRange offsets,
-            @Nullable PartitionCopies copies,
-            @Nullable TailStream tailStream,
-            @AddedField ControllerRequest.@Nullable DiscardedTail discardedTail) {}
+            @JsonTypeInfo(use = JsonTypeInfo.Id.NAME, include = JsonTypeInfo.As.WRAPPER_OBJECT)
+            Object value) {}
 
     /** Smile's end marker yields no token, on which Jackson's deserializers can loop forever inside a value. */
     private static final class CompleteValueParser extends JsonParserDelegate {
@@ -114,31 +105,11 @@ public final class MetadataCodec {
 
     /** Encodes the result of any {@link ControllerRequest}. */
     public static byte[] encodeResult(Object result) {
-        return encodeValue(
-                switch (result) {
-                    case ControllerRequest.Done _ -> new Result(null, null, null, null, null, null);
-                    case ControllerRequest.ProducerIdBlock block -> new Result(block, null, null, null, null, null);
-                    case ControllerRequest.CreatedTopic topic -> new Result(null, topic, null, null, null, null);
-                    case OffsetRange offsets -> new Result(null, null, offsets, null, null, null);
-                    case PartitionCopies copies -> new Result(null, null, null, copies, null, null);
-                    case TailStream stream -> new Result(null, null, null, null, stream, null);
-                    case ControllerRequest.DiscardedTail tail -> new Result(null, null, null, null, null, tail);
-                    default -> throw new IllegalArgumentException("Not the result of a request: " + result.getClass());
-                });
+        return encodeValue(new Result(result));
     }
 
     public static Object decodeResult(byte[] bytes) {
-        Result result = decodeValue(bytes, Result.class);
-        return Stream.<@Nullable Object>of(
-                        result.producerIds(),
-                        result.topic(),
-                        result.offsets(),
-                        result.copies(),
-                        result.tailStream(),
-                        result.discardedTail())
-                .filter(Objects::nonNull)
-                .findFirst()
-                .orElseGet(ControllerRequest.Done::new);
+        return decodeValue(bytes, Result.class).value();
     }
 
     /** Encodes a record, whose components may be metadata records and requests. Throws {@link UncheckedIOException} for an invalid string. */
@@ -183,7 +154,18 @@ public final class MetadataCodec {
             builder.addMixIn(sealedType, NamedSubtypes.class);
             registerSubtypes(builder, sealedType);
         }
+        listResultTypes().forEach(type -> builder.registerSubtypes(new NamedType(type, StoredNames.getTypeName(type))));
         return builder.build();
+    }
+
+    /** Returns the result types that the requests declare. */
+    static List<Class<?>> listResultTypes() {
+        return Stream.of(ControllerRequest.class.getPermittedSubclasses())
+                .map(request -> ((ParameterizedType) request.getGenericInterfaces()[0]).getActualTypeArguments()[0])
+                .filter(Class.class::isInstance)
+                .<Class<?>>map(type -> (Class<?>) type)
+                .distinct()
+                .toList();
     }
 
     private static void registerSubtypes(SmileMapper.Builder builder, Class<?> sealedType) {

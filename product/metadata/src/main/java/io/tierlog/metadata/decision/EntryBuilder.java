@@ -86,10 +86,8 @@ public final class EntryBuilder {
     @SuppressWarnings("unchecked") // Each case returns the result type that its request declares.
     public <R> R decideRequest(ControllerRequest<R> request) {
         requireFormat();
-        if (request instanceof ControllerRequest.AdvanceLogStart
-                || request instanceof ControllerRequest.ExpireSegments
-                || request instanceof ControllerRequest.ReplaceSegments
-                || request instanceof ControllerRequest.DeleteTopic) {
+        // The capacity of an attributed request is checked when its content is decided, so that the refusal is audited.
+        if (request.getTraits().queuesDeletions() && !(request instanceof ControllerRequest.Attributed<?>)) {
             requireDeletionCapacity();
         }
         return (R) dispatchRequest(request);

@@ -57,28 +57,21 @@ public final class Restoration {
             throw new IllegalArgumentException("generation=%d must be above the snapshot's generation=%d and at most %d"
                     .formatted(generation, snapshot.generation(), MAX_GENERATION));
         }
-        MetadataImage image = new MetadataImage(
-                snapshot.clusterId(),
-                null,
-                snapshot.featureLevel(),
-                generation,
-                MetadataPosition.NONE,
-                snapshot.clusterTimeMs(),
-                snapshot.brokers().values().stream()
-                        .collect(TreePMap.toTreePMap(BrokerRegistration::brokerId, Restoration::restoreBroker)),
-                snapshot.topics().values().stream()
-                        .collect(TreePMap.toTreePMap(Topic::topicId, topic -> restoreTopic(topic, generation))),
-                snapshot.topicIdsByName(),
-                (long) generation << PRODUCER_ID_COUNTER_BITS,
-                (long) generation << PRODUCER_ID_COUNTER_BITS,
-                snapshot.remoteAckDefault(),
-                snapshot.deletionQueue().restoreQueue(),
-                TreePMap.empty(),
-                snapshot.accessControl(),
-                snapshot.committedLogs(),
-                RestoreState.fromSnapshot(snapshot),
-                snapshot.tail().restoreStreams(generation),
-                snapshot.auditLog());
+        MetadataImage image = snapshot.withChanges(restored -> {
+            restored.bucketId = null;
+            restored.generation = generation;
+            restored.position = MetadataPosition.NONE;
+            restored.brokers = snapshot.brokers().values().stream()
+                    .collect(TreePMap.toTreePMap(BrokerRegistration::brokerId, Restoration::restoreBroker));
+            restored.topics = snapshot.topics().values().stream()
+                    .collect(TreePMap.toTreePMap(Topic::topicId, topic -> restoreTopic(topic, generation)));
+            restored.nextProducerId = (long) generation << PRODUCER_ID_COUNTER_BITS;
+            restored.firstTrackedProducerId = restored.nextProducerId;
+            restored.deletionQueue = snapshot.deletionQueue().restoreQueue();
+            restored.unpublishedGaps = TreePMap.empty();
+            restored.restoreState = RestoreState.fromSnapshot(snapshot);
+            restored.tail = snapshot.tail().restoreStreams(generation);
+        });
         for (Map.Entry<PartitionId, List<RemoteSegment>> found : new TreeMap<>(foundSegments).entrySet()) {
             image = image.applyEntry(image.position(), UnknownPartitions.createRecords(image, found.getKey()));
             image = extendChain(
@@ -116,27 +109,16 @@ public final class Restoration {
         return new Partition(
                 restoreState(
                         partition.state(), config, generation, partition.state().fullyUploaded()),
-                new RemoteLog(
-                        log.logStartOffset(),
-                        log.endOffset(),
-                        log.pages(),
-                        log.segments(),
-                        log.epochs(),
-                        log.gaps(),
-                        List.of(),
-                        List.of(),
-                        findSupersededGapEnd(log),
-                        RemoteLog.NO_RESERVATION,
-                        log.hiddenRanges(),
-                        log.compaction(),
-                        log.holeEndOffset(),
-                        // The damage of detached segments is dropped with them.
-                        DamagedRanges.updateRanges(
-                                log.damagedRanges(), new OffsetRange(log.endOffset(), Long.MAX_VALUE), false),
-                        log.undeletedEndOffset(),
-                        log.findLostEndOffset(),
-                        log.lostUploadEndOffset(),
-                        log.savedProducers()));
+                log.withChanges(restored -> {
+                    restored.openUploads = List.of();
+                    restored.detachedSegments = List.of();
+                    restored.supersededOffset = findSupersededGapEnd(log);
+                    restored.reservedEndOffset = RemoteLog.NO_RESERVATION;
+                    // The damage of detached segments is dropped with them.
+                    restored.damagedRanges = DamagedRanges.updateRanges(
+                            log.damagedRanges(), new OffsetRange(log.endOffset(), Long.MAX_VALUE), false);
+                    restored.lostEndOffset = log.findLostEndOffset();
+                }));
     }
 
     /** Returns the end of the last superseded gap, or 0. A skipped upload must not become a lost range. */

@@ -41,13 +41,8 @@ public sealed interface ControllerRequest<R> {
         return new Attributed<>(origin.requester(), this, origin.arrival());
     }
 
-    /** Returns whether the reply to {@code request} can wait for {@link #ISOLATION_TIMEOUT}, because a fenced broker may still serve clients. */
-    static boolean mayAwaitFencedBrokers(ControllerRequest<?> request) {
-        return switch (request) {
-            case Attributed<?> attributed -> mayAwaitFencedBrokers(attributed.request());
-            case DeleteTopic _, AlterAcls _, AlterScramCredential _, CreateTopic _ -> true;
-            default -> false;
-        };
+    default RequestTraits getTraits() {
+        return RequestTraits.fromRequest(this);
     }
 
     /** Has the effect and the result of {@code request}, and records its change in the audit log. */

@@ -125,7 +125,7 @@ public final class SimulatedCluster {
                         service -> Objects.requireNonNull(broker)
                                 .getControllerClient()
                                 .sendRequest(request),
-                        ControllerRequest.mayAwaitFencedBrokers(request)
+                        request.getTraits().barrier().mayAwaitFencedBrokers()
                                 ? CALL_TIMEOUT.plus(ControllerRequest.ISOLATION_TIMEOUT)
                                 : CALL_TIMEOUT);
     }
