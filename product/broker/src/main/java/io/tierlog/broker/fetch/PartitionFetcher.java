@@ -33,6 +33,7 @@ final class PartitionFetcher implements ServedPartition.Watcher, OffsetReader {
     record Position(long fetchOffset, int leaderEpoch, int lastFetchedEpoch, int maxBytes) {}
 
     private static final int MIN_COLD_READ_BYTES = 64 << 10;
+    private static final long NO_FETCH = -1;
 
     private final SessionPartitionSet partitionSet;
     private final PartitionLookup partitions;
@@ -50,6 +51,9 @@ final class PartitionFetcher implements ServedPartition.Watcher, OffsetReader {
 
     /** The result of a cold read at the position, on the heap, if it reached the read limit without a record. */
     private @Nullable ByteBuf emptyBatches;
+
+    /** The fetch whose rounds have used the {@link #confirmation}, or {@link #NO_FETCH}. */
+    private long confirmedFetchIndex = NO_FETCH;
 
     private int confirmedEpoch;
     private boolean queued;
@@ -347,13 +351,16 @@ final class PartitionFetcher implements ServedPartition.Watcher, OffsetReader {
         if (confirmation != null && confirmation.isDone()) {
             boolean proven = !confirmation.isCompletedExceptionally()
                     && confirmedEpoch == current.getState().leaderEpoch();
-            confirmation = null;
-            if (proven) {
+            // The fetch may continue for another partition, so the proof holds for all of its rounds.
+            if (proven && (confirmedFetchIndex == NO_FETCH || confirmedFetchIndex == result.getFetchIndex())) {
+                confirmedFetchIndex = result.getFetchIndex();
                 return addImmediateResult(result, current, Errors.OFFSET_OUT_OF_RANGE, null, -1);
             }
+            confirmation = null;
         }
         if (confirmation == null && (isHidden || (leadership != null && leadership.hasMinimumIsr()))) {
             confirmedEpoch = current.getState().leaderEpoch();
+            confirmedFetchIndex = NO_FETCH;
             confirmation = leadership != null && leadership.hasMinimumIsr()
                     ? leadership.confirmLeadership()
                     : Futures.completeOn(loop, partitions.confirmImage());

@@ -8,6 +8,7 @@ final class ShardFetchResult {
     /** The result for one partition, with the limit that only the first batch of a response may exceed. */
     record Entry(ReadSession.PartitionRead read, int maxBytes) {}
 
+    private final long fetchIndex;
     private final ReadSession.FetchOptions options;
     private final boolean takesRecords;
     private final int maxBytes;
@@ -19,10 +20,16 @@ final class ShardFetchResult {
     private boolean awaitingConfirmation;
 
     /** Creates a round that reads up to {@code maxBytes}, or without {@code takesRecords} only measures them. */
-    ShardFetchResult(ReadSession.FetchOptions options, boolean takesRecords, int maxBytes) {
+    ShardFetchResult(long fetchIndex, ReadSession.FetchOptions options, boolean takesRecords, int maxBytes) {
+        this.fetchIndex = fetchIndex;
         this.options = options;
         this.takesRecords = takesRecords;
         this.maxBytes = maxBytes;
+    }
+
+    /** Returns the index of the fetch in its session, which all of its rounds share. */
+    long getFetchIndex() {
+        return fetchIndex;
     }
 
     ReadSession.FetchOptions getOptions() {

@@ -38,6 +38,7 @@ public final class ShardedReadSession implements ReadSession {
 
     private final List<ShardFetchResult> results = new ArrayList<>();
     private @Nullable Fetch fetch;
+    private long fetchCount;
     private long nextRoundNanos;
     private int pendingRoundCount;
     private boolean roundScheduled;
@@ -133,8 +134,8 @@ public final class ShardedReadSession implements ReadSession {
         pendingRoundCount = usedShardCount + 1;
         for (ShardHandle handle : shards) {
             if (handle.used) {
-                handle.startRound(
-                        new ShardFetchResult(current.options, takesRecords, current.maxBytes / usedShardCount));
+                handle.startRound(new ShardFetchResult(
+                        current.index, current.options, takesRecords, current.maxBytes / usedShardCount));
             }
         }
         countRound(takesRecords);
@@ -268,6 +269,7 @@ public final class ShardedReadSession implements ReadSession {
 
     /** One pending fetch. */
     private final class Fetch {
+        private final long index = fetchCount++;
         private final FetchOptions options;
         private final Consumer<List<PartitionRead>> callback;
         private final int maxBytes;

@@ -159,6 +159,38 @@ class ReadSessionTest extends FetchFixture {
     }
 
     @Test
+    void reportsSeveralPartitionsAsOutOfRangeWhoseConfirmationsCompleteAtDifferentTimes() {
+        List<FakePartition> readPartitions = partitions.subList(0, 4);
+        var response = startFetch(openSession(7, readPartitions));
+
+        for (FakePartition each : readPartitions) {
+            assertThat(response).isNotDone();
+            each.confirmations.getFirst().complete(null);
+            runShards();
+        }
+
+        assertThat(response).isCompleted();
+        assertThat(response.resultNow())
+                .hasSameSizeAs(readPartitions)
+                .allMatch(read -> read.error() == Errors.OFFSET_OUT_OF_RANGE);
+        assertThat(readPartitions).allMatch(each -> each.confirmations.size() == 1);
+    }
+
+    @Test
+    void confirmsAgainForTheNextFetchAtTheSamePosition() {
+        ReadSession session = openSession(7);
+        var firstResponse = startFetch(session);
+        partition.confirmations.getFirst().complete(null);
+        assertThat(simulation.await(firstResponse).getFirst().error()).isEqualTo(Errors.OFFSET_OUT_OF_RANGE);
+
+        var response = startFetch(session);
+        simulation.await(response);
+
+        assertThat(getRead(response).error()).isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER);
+        assertThat(partition.confirmations).hasSize(2);
+    }
+
+    @Test
     void givesARetriableErrorForAnOffsetAboveTheLogWithoutAConfirmation() {
         var response = startFetch(openSession(7));
         simulation.await(response);
