@@ -32,7 +32,6 @@ final class PartitionFetcher implements ServedPartition.Watcher, OffsetReader {
     /** A consumer's position in one partition. */
     record Position(long fetchOffset, int leaderEpoch, int lastFetchedEpoch, int maxBytes) {}
 
-    private static final int MIN_COLD_READ_BYTES = 64 << 10;
     private static final long NO_FETCH = -1;
 
     private final SessionPartitionSet partitionSet;
@@ -275,25 +274,23 @@ final class PartitionFetcher implements ServedPartition.Watcher, OffsetReader {
             addEmptyBatches(result, current, emptyBatches);
             return;
         }
-        // An equal share of the response lets every cold partition of a wide fetch advance.
-        int shareBytes = Math.max(
-                result.getMaxBytes() / partitionSet.getRoundPartitionCount(),
-                Math.min(MIN_COLD_READ_BYTES, result.getMaxBytes()));
-        int readBytes = Math.max(Math.min(position.maxBytes(), shareBytes), 1);
+        ColdReadRound round = result.getColdReadRound();
         PendingColdReads.Read read = coldReads.getRead(
                 partitionSet.getClient(),
                 this,
                 current,
                 offset,
-                readBytes,
-                result.getOptions().readCommitted());
+                position.maxBytes(),
+                result.getOptions().readCommitted(),
+                round);
         if (read.hasOnlyEmptyBatches()) {
-            ByteBuf batches = read.takeBatches(read.getSizeBytes(Integer.MAX_VALUE), readBytes);
+            ByteBuf batches = read.takeBatches(read.getSizeBytes(Integer.MAX_VALUE), position.maxBytes(), round);
             emptyBatches = Unpooled.wrappedBuffer(ByteBufUtil.getBytes(batches));
             batches.release();
             readColdRecords(current, offset, maxBytes, result);
             return;
         }
+        round.countColdPartition();
         result.markBacklogged();
         int sizeBytes = read.getSizeBytes(maxBytes);
         if (sizeBytes == 0) {
@@ -316,7 +313,7 @@ final class PartitionFetcher implements ServedPartition.Watcher, OffsetReader {
                         read.getSizeBytes(Integer.MAX_VALUE),
                         result.getRecordBytes(),
                         this,
-                        () -> read.takeBatches(sizeBytes, readBytes)));
+                        () -> read.takeBatches(sizeBytes, position.maxBytes(), round)));
         addRecords(result, current, records, records.isReadable() ? aborted : List.of());
     }
 

@@ -48,14 +48,15 @@ final class PendingColdReads {
         this.loop = loop;
     }
 
-    /** Returns the client's read at {@code offset}, and starts one for up to {@code maxBytes} if there is none. */
+    /** Returns the client's read at {@code offset}, and adds one for up to {@code maxBytes} to {@code round} if there is none. */
     Read getRead(
             ReadClient client,
             PartitionFetcher fetcher,
             ServedPartition partition,
             long offset,
             int maxBytes,
-            boolean readCommitted) {
+            boolean readCommitted,
+            ColdReadRound round) {
         Key key = new Key(client.connectionKey(), partition.getPartitionId(), offset, readCommitted);
         Read read = reads.get(key);
         if (read == null) {
@@ -68,7 +69,7 @@ final class PendingColdReads {
             } else {
                 Read newRead = new Read(key, shareKey, fetcher, partition, maxBytes);
                 readsByShareKey.put(shareKey, newRead);
-                loop.handleCompletion(newRead.future, newRead::completeRead, _ -> newRead.removeRead());
+                round.addRead(newRead);
                 read = newRead;
             }
             reads.put(key, read);
@@ -88,10 +89,10 @@ final class PendingColdReads {
     final class Read {
         private final Key shareKey;
         private final ServedPartition partition;
-        private final int maxBytes;
-        private final CompletableFuture<ColdReadResult> future;
         private final List<PartitionFetcher> waitingFetchers = new ArrayList<>(1);
         private final boolean isRepeated;
+        private int maxBytes;
+        private @Nullable CompletableFuture<ColdReadResult> future;
         private Key key;
         private PartitionFetcher lastFetcher;
         private @Nullable ColdReadResult result;
@@ -105,9 +106,21 @@ final class PendingColdReads {
             this.lastFetcher = fetcher;
             this.partition = partition;
             this.maxBytes = maxBytes;
-            this.future = partition
+        }
+
+        /** Starts to read at most {@code shareBytes}, unless the partition has changed since an earlier slice of the round. */
+        void startRead(int shareBytes) {
+            if (removed
+                    || partition.isDeleted()
+                    || key.offset() >= partition.getRecords().getFetchLimitOffset(key.readCommitted())) {
+                removeRead();
+                return;
+            }
+            maxBytes = Math.max(Math.min(maxBytes, shareBytes), 1);
+            future = partition
                     .getRecords()
                     .readBatches(key.offset(), maxBytes, key.readCommitted(), shareKey.clientKey());
+            loop.handleCompletion(future, this::completeRead, _ -> removeRead());
         }
 
         /** Returns whether the read has completed with only batches that have no records. */
@@ -128,10 +141,10 @@ final class PendingColdReads {
         }
 
         /**
-         * Ends a completed read and returns its first {@code sizeBytes}, which the caller releases. It may start to read
-         * the following {@code nextMaxBytes}.
+         * Ends a completed read and returns its first {@code sizeBytes}, which the caller releases. It may add a read of
+         * the following {@code nextMaxBytes} to {@code round}.
          */
-        ByteBuf takeBatches(int sizeBytes, int nextMaxBytes) {
+        ByteBuf takeBatches(int sizeBytes, int nextMaxBytes, ColdReadRound round) {
             ColdReadResult taken = Objects.requireNonNull(result);
             result = null;
             removeRead();
@@ -139,13 +152,13 @@ final class PendingColdReads {
             batches.writerIndex(batches.readerIndex() + sizeBytes);
             // After a short result, the consumer made a look-up or the store is the limit.
             if (sizeBytes > Math.min(maxBytes, FULL_RESULT_BYTES) / 2 && taken.allowsReadAhead()) {
-                startNextRead(batches, nextMaxBytes);
+                requestNextRead(batches, nextMaxBytes, round);
             }
             return batches;
         }
 
         /** Reads what follows {@code takenBatches} while the client receives them, so that its next fetch need not wait. */
-        private void startNextRead(ByteBuf takenBatches, int nextMaxBytes) {
+        private void requestNextRead(ByteBuf takenBatches, int nextMaxBytes, ColdReadRound round) {
             long nextOffset = partition.getRemoteLog().skipGaps(RecordBatches.findEndOffset(takenBatches));
             // A fetch with tail partitions does not wait for a read, so every second one would return nothing here.
             if (nextOffset < partition.getRecords().getFetchLimitOffset(key.readCommitted())
@@ -156,7 +169,8 @@ final class PendingColdReads {
                         partition,
                         nextOffset,
                         nextMaxBytes,
-                        key.readCommitted());
+                        key.readCommitted(),
+                        round);
             }
         }
 
@@ -203,7 +217,9 @@ final class PendingColdReads {
             removed = true;
             reads.remove(key);
             readsByShareKey.remove(shareKey, this);
-            future.cancel(false);
+            if (future != null) {
+                future.cancel(false);
+            }
             if (result != null) {
                 result.discardBatches();
                 result = null;

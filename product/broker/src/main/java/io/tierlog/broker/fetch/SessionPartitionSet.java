@@ -27,7 +27,6 @@ final class SessionPartitionSet {
     /** Whether the session is notified of the next change, which happens at most once between two rounds or slices. */
     private boolean wakeupRequested;
 
-    private int roundPartitionCount;
     private boolean closed;
 
     SessionPartitionSet(
@@ -49,11 +48,6 @@ final class SessionPartitionSet {
         return client;
     }
 
-    /** Returns how many partitions the current round evaluates. Those at the end of their logs are not among them. */
-    int getRoundPartitionCount() {
-        return roundPartitionCount;
-    }
-
     /** Applies {@code updates} and examines the changed partitions. Those that got records go last in the next round. */
     void runRound(List<Update> updates, ShardFetchResult result, Runnable onCompleted) {
         wakeupRequested = false;
@@ -64,7 +58,6 @@ final class SessionPartitionSet {
         List<PartitionFetcher> roundFetchers = new ArrayList<>(changedFetchers);
         changedFetchers.clear();
         List<PartitionFetcher> servedFetchers = new ArrayList<>();
-        roundPartitionCount = roundFetchers.size();
         Slices.visitElements(
                 loop,
                 roundFetchers,
@@ -83,7 +76,7 @@ final class SessionPartitionSet {
                 () -> {
                     changedFetchers.addAll(servedFetchers);
                     wakeupRequested = true;
-                    onCompleted.run();
+                    result.getColdReadRound().startReads(loop, result.getMaxBytes(), onCompleted);
                 });
     }
 

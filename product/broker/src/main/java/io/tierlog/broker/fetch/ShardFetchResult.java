@@ -13,6 +13,7 @@ final class ShardFetchResult {
     private final boolean takesRecords;
     private final int maxBytes;
     private final List<Entry> entries = new ArrayList<>();
+    private final ColdReadRound coldReadRound = new ColdReadRound();
     private long recordBytes;
     private boolean immediateResponseRequired;
     private boolean backlogged;
@@ -38,6 +39,10 @@ final class ShardFetchResult {
 
     boolean takesRecords() {
         return takesRecords;
+    }
+
+    ColdReadRound getColdReadRound() {
+        return coldReadRound;
     }
 
     int getMaxBytes() {

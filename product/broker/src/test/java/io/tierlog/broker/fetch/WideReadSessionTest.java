@@ -51,6 +51,42 @@ class WideReadSessionTest extends FetchFixture {
     }
 
     @Test
+    void givesAColdPartitionItsWholeLimitBesideLivePartitions() {
+        widePartitions.forEach(each -> each.appendBatch(10));
+        FakePartition cold = widePartitions.getFirst();
+        cold.appendBatch(600_000);
+        cold.appendBatch(10);
+        cold.tailStartOffset = 3;
+        widePartitions.forEach(FakePartition::commitBatches);
+        ReadSession session = openSession(0, widePartitions);
+
+        assertThat(startFetch(session)).isCompleted();
+        assertThat(cold.coldReadSizes).containsExactly(1 << 20);
+
+        cold.coldReads.getFirst().complete(cold.copyBatches(0, 2));
+        runShards();
+        assertThat(startFetch(session)).isCompleted();
+        assertThat(cold.coldReadSizes).as("with the read-ahead").containsExactly(1 << 20, 1 << 20);
+    }
+
+    @Test
+    void dividesTheResponseAmongTheColdPartitionsOfAShard() {
+        widePartitions.forEach(each -> each.appendBatch(10));
+        widePartitions.forEach(FakePartition::commitBatches);
+        List<FakePartition> coldPartitions = widePartitions.stream()
+                .filter(each -> each.served.getPartitionId().getShardIndex(2) == 0)
+                .limit(128)
+                .toList();
+        coldPartitions.forEach(each -> each.tailStartOffset = 1);
+
+        startFetch(openSession(0, widePartitions));
+
+        int expectedBytes = (64 << 20) / 2 / coldPartitions.size();
+        assertThat(coldPartitions)
+                .allSatisfy(each -> assertThat(each.coldReadSizes).containsExactly(expectedBytes));
+    }
+
+    @Test
     void examinesNoFurtherPartitionAfterItsClosure() {
         ReadSession session = openSession(0, widePartitions);
         afterFirstSlice = session::close;

@@ -36,6 +36,7 @@ public final class FakePartition implements ReadablePartition, Leadership {
     public final List<EpochStart> epochs = new ArrayList<>(List.of(new EpochStart(LEADER_EPOCH, 0)));
     public final List<CompletableFuture<Void>> confirmations = new ArrayList<>();
     public final List<CompletableFuture<ByteBuf>> coldReads = new ArrayList<>();
+    public final List<Integer> coldReadSizes = new ArrayList<>();
     public RemoteLog remoteLog = RemoteLog.EMPTY;
     public long tailStartOffset;
     public long highWatermark;
@@ -142,6 +143,7 @@ public final class FakePartition implements ReadablePartition, Leadership {
     @Override
     public CompletableFuture<ColdReadResult> readBatches(
             long offset, int maxBytes, boolean readCommitted, String clientKey) {
+        coldReadSizes.add(maxBytes);
         coldReads.add(new CompletableFuture<>());
         FairBudget.Permit permit = FairBudget.createUndivided(8 << 20, 8 << 20)
                 .acquirePermit(clientKey, maxBytes)

@@ -1,0 +1,31 @@
+package io.tierlog.broker.fetch;
+
+import io.tierlog.common.io.EventLoop;
+import io.tierlog.common.io.Slices;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * The cold reads that one round of a fetch requests on one shard. They start when the round has counted its cold partitions, each
+ * with an equal share of the response, so that all of them advance. Partitions that are read from memory do not reduce the share.
+ */
+final class ColdReadRound {
+    private static final int MIN_READ_BYTES = 64 << 10;
+
+    private final List<PendingColdReads.Read> newReads = new ArrayList<>();
+    private int coldPartitionCount;
+
+    void countColdPartition() {
+        coldPartitionCount++;
+    }
+
+    void addRead(PendingColdReads.Read read) {
+        newReads.add(read);
+    }
+
+    void startReads(EventLoop loop, int responseBytes, Runnable onStarted) {
+        int shareBytes =
+                Math.max(responseBytes / Math.max(coldPartitionCount, 1), Math.min(MIN_READ_BYTES, responseBytes));
+        Slices.visitElements(loop, newReads, read -> read.startRead(shareBytes), onStarted);
+    }
+}
