@@ -1,5 +1,6 @@
 package io.tierlog.benchmark.cli;
 
+import io.tierlog.benchmark.report.CompactTable;
 import io.tierlog.benchmark.report.LatencyPlot;
 import io.tierlog.benchmark.report.ResultFile;
 import io.tierlog.benchmark.report.ResultTable;
@@ -20,6 +21,9 @@ final class OutputOptions {
     @Option(names = "--plot", paramLabel = "FILE", description = "Write an SVG plot of p99 latency against rate.")
     private @Nullable Path plotFile;
 
+    @Option(names = "--compact", description = "Print only one short line for each step.")
+    private boolean compact;
+
     void saveResults(List<RunResult> runs) {
         try {
             if (jsonFile != null) {
@@ -32,7 +36,7 @@ final class OutputOptions {
 
     /** Prints and writes the results, and returns the exit code: 1 if a run is void. */
     int reportResults(List<RunResult> runs) throws IOException {
-        System.out.print(ResultTable.formatRuns(runs));
+        System.out.print(compact ? CompactTable.formatRuns(runs) : ResultTable.formatRuns(runs));
         saveResults(runs);
         if (plotFile != null) {
             Files.writeString(plotFile, LatencyPlot.renderSvg(runs));

@@ -15,7 +15,7 @@ import java.util.List;
 record BenchmarkStore(URI endpoint, List<ProcessHandle> processes) {
     static final String BUCKET = "benchmark";
 
-    static BenchmarkStore start(Workspace workspace, Path minioProgram, String cpus, int latencyMs)
+    static BenchmarkStore start(Workspace workspace, Path minioProgram, String cpus, List<FaultRule> rules)
             throws IOException, InterruptedException {
         int proxyPort = workspace.basePort + Workspace.PORT_COUNT - 1;
         int minioPort = proxyPort - 1;
@@ -53,21 +53,39 @@ record BenchmarkStore(URI endpoint, List<ProcessHandle> processes) {
                                 System.getProperty("java.class.path"),
                                 StoreProxyProcess.class.getName(),
                                 String.valueOf(proxyPort),
-                                "http://127.0.0.1:" + minioPort,
-                                String.valueOf(latencyMs)))
+                                "http://127.0.0.1:" + minioPort))
                 .toHandle();
         workspace.waitForPort("minio", minio, minioPort);
         workspace.waitForPort("store-proxy", proxy, proxyPort);
-        return new BenchmarkStore(URI.create("http://127.0.0.1:" + proxyPort), List.of(minio, proxy));
+        BenchmarkStore store = new BenchmarkStore(URI.create("http://127.0.0.1:" + proxyPort), List.of(minio, proxy));
+        store.setRules(rules);
+        return store;
     }
 
-    void startOutage() throws IOException {
-        new FaultProxyClient(endpoint).setRules(List.of(FaultRule.injectFault(Fault.RESET)));
+    void setRules(List<FaultRule> rules) {
+        try {
+            new FaultProxyClient(endpoint).setRules(rules);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    void startOutage() {
+        setRules(List.of(FaultRule.injectFault(Fault.RESET)));
+    }
+
+    /** Returns the traffic of Tierlog's tail objects, hedged and failed PUTs included. */
+    ProxyStatistics.Traffic getTailTraffic() {
+        try {
+            return new FaultProxyClient(endpoint).getPrefixTraffic("tail");
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     ProxyStatistics.Traffic getTraffic() {
         try {
-            return new FaultProxyClient(endpoint).getStatistics().total();
+            return new FaultProxyClient(endpoint).getTraffic();
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

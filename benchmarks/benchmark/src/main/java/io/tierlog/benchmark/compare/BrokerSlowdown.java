@@ -40,6 +40,17 @@ record BrokerSlowdown(Workspace workspace, String cpus, long brokerPid) {
                         String.valueOf(brokerPid)));
     }
 
+    /** Stops each of {@code brokers} in turn for 200 ms, one in every 4 s. */
+    static void pauseInTurn(Workspace workspace, String cpus, List<ProcessHandle> brokers) throws IOException {
+        List<String> command = new ArrayList<>(List.of(
+                "sh",
+                "-ec",
+                "while :; do for pid; do kill -s STOP $pid; sleep 0.2; kill -s CONT $pid; sleep 3.8; done; done",
+                "sh"));
+        brokers.forEach(broker -> command.add(String.valueOf(broker.pid())));
+        workspace.startProcess("slowdown", cpus, command);
+    }
+
     /** Delays the packets from the broker's listeners and from its current connections by 30 ms. */
     void delayPackets() throws IOException, InterruptedException {
         if (NetworkInterface.networkInterfaces().count() > 1) {

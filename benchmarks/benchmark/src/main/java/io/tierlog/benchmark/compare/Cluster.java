@@ -1,6 +1,7 @@
 package io.tierlog.benchmark.compare;
 
 import java.io.IOException;
+import java.net.URI;
 import java.nio.file.Path;
 import java.util.List;
 
@@ -12,6 +13,11 @@ interface Cluster {
     List<ProcessHandle> getBrokers();
 
     List<ProcessHandle> getControllers();
+
+    /** Returns the URL of each broker's Prometheus metrics, if they are served without a login. */
+    default List<URI> listMetricsEndpoints() {
+        return List.of();
+    }
 
     /** Returns the data directory of the broker {@code brokerId} (from 1). */
     Path getDataDirectory(int brokerId);

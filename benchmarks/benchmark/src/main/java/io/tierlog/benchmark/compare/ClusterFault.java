@@ -19,6 +19,8 @@ enum ClusterFault {
     NETWORK,
     /** SIGSTOP for 150 ms in every second. */
     PAUSES,
+    /** SIGSTOP for 200 ms in every 4 s, for each broker in turn. */
+    MOVING_PAUSE,
     /** The store resets every request until the run ends. */
     OUTAGE
 }

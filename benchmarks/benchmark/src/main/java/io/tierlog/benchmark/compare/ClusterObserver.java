@@ -45,6 +45,8 @@ final class ClusterObserver implements StepObserver, AutoCloseable {
     private final ClusterFault fault;
     private final int faultDelaySeconds;
     private final LeaderMonitor leaders;
+    private final StoreConfig storeConfig;
+    private final StageMonitor stages;
     private final ExecutorService faultThread =
             Executors.newSingleThreadExecutor(Thread.ofPlatform().daemon().factory());
     private Future<Map<String, Double>> faultMetrics = CompletableFuture.completedFuture(Map.of());
@@ -69,6 +71,16 @@ final class ClusterObserver implements StepObserver, AutoCloseable {
         faultDelaySeconds = config.faultDelaySeconds;
         // Broker 1 runs whenever its metadata is read.
         leaders = createLeaderMonitor(1);
+        storeConfig = config.store;
+        stages = new StageMonitor(cluster.listMetricsEndpoints());
+        // The first scrape loads classes in each broker, which must not fall into a measurement.
+        stages.beginMeasurement();
+    }
+
+    @Override
+    public String prepareStep(int stepIndex) {
+        store.setRules(storeConfig.createRules(stepIndex));
+        return storeConfig.getName(stepIndex);
     }
 
     @Override
@@ -78,6 +90,7 @@ final class ClusterObserver implements StepObserver, AutoCloseable {
             faultMetrics = faultThread.submit(this::injectFault);
         }
         monitor = new ResourceMonitor(cluster, store);
+        stages.beginMeasurement();
     }
 
     /** The load continues until a rebuild has ended. */
@@ -86,6 +99,7 @@ final class ClusterObserver implements StepObserver, AutoCloseable {
         try (ResourceMonitor ending = Objects.requireNonNull(monitor)) {
             Map<String, Double> metrics =
                     new LinkedHashMap<>(ending.computeMetrics(result, replay.getJobCount(load) > 0));
+            metrics.putAll(stages.endMeasurement());
             metrics.putAll(faultMetrics.get());
             metrics.put("leader changes", leaders.sumLeaderEpochs() - initialEpochSum);
             // A broker that crashed by itself must not go unnoticed behind a good result.
@@ -102,6 +116,10 @@ final class ClusterObserver implements StepObserver, AutoCloseable {
         if (fault == ClusterFault.OUTAGE) {
             LOG.info("Starting the store outage");
             store.startOutage();
+            return Map.of();
+        }
+        if (fault == ClusterFault.MOVING_PAUSE) {
+            BrokerSlowdown.pauseInTurn(workspace, layout.generatorCpus(), cluster.getBrokers());
             return Map.of();
         }
         if (fault == ClusterFault.ROLLING) {

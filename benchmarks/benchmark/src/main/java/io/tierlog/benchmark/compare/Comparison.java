@@ -50,6 +50,7 @@ public final class Comparison {
                 .toAbsolutePath();
         fault = config.getFault(load.getWorkload());
         config.systems.forEach(this::addSystem);
+        config.store.validateParameters(method.getListedRateCount());
         LoadConfig.requireRange("repeats", config.repeatCount, 1, 100);
         LoadConfig.requireRange("fault-delay-seconds", config.faultDelaySeconds, 0, 86_400);
         LoadConfig.requireRange("idle-seconds", config.idleSeconds, 0, 86_400);
@@ -204,7 +205,7 @@ public final class Comparison {
         LOG.info("Starting {}; its logs are in {}", name, logDirectory);
         try (Workspace workspace = new Workspace(directory, config.storeDirectory, logDirectory)) {
             BenchmarkStore store =
-                    BenchmarkStore.start(workspace, minioProgram, layout.supportCpus(), config.storeLatencyMs);
+                    BenchmarkStore.start(workspace, minioProgram, layout.supportCpus(), config.store.createRules(0));
             ClusterSecurity security = config.tlsSystems.contains(name) || load.getWorkload() == Workload.DEVICES
                     ? new ClusterSecurity(workspace.dataDirectory.resolve("certificates"))
                     : null;
@@ -229,6 +230,10 @@ public final class Comparison {
     }
 
     private Path installMinio() throws IOException, InterruptedException {
+        Path testProgram = repository.resolve(".tools/conda/bin/minio");
+        if (Files.isExecutable(testProgram)) {
+            return testProgram;
+        }
         Path prefix = repository.resolve(".tools/minio");
         Path program = prefix.resolve("bin/minio");
         if (!Files.isExecutable(program)) {

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** The systems of a comparison, and their conditions. */
@@ -35,7 +36,7 @@ public final class ComparisonConfig {
     @Option(names = "--system-rate", paramLabel = "SYSTEM=RATE", description = "Replaces --rate for one system.")
     Map<String, Double> systemRates = new LinkedHashMap<>();
 
-    @Option(names = "--brokers", description = "Default: 3; 6 for many-clients.")
+    @Option(names = "--brokers", description = "Default: 3; 6 for many-clients, slow-broker and moving-pause.")
     @Nullable
     Integer brokerCount;
 
@@ -45,7 +46,7 @@ public final class ComparisonConfig {
     @Option(
             names = "--fault",
             description =
-                    "One of ${COMPLETION-CANDIDATES}: OUTAGE for the store, ROLLING for every broker in turn, the others for one broker. Default: KILL for failover, REBUILD for replay-rebuild and many-clients.")
+                    "One of ${COMPLETION-CANDIDATES}: OUTAGE for the store, ROLLING and MOVING_PAUSE for every broker in turn, the others for one broker. Default: KILL for failover, REBUILD for replay-rebuild and many-clients.")
     @Nullable
     ClusterFault fault;
 
@@ -59,8 +60,8 @@ public final class ComparisonConfig {
             description = "After the clients have closed, wait this long, and then measure the CPU use for this long.")
     int idleSeconds;
 
-    @Option(names = "--store-latency-ms", description = "Default: ${DEFAULT-VALUE}.")
-    int storeLatencyMs = 30;
+    @Mixin
+    StoreConfig store = new StoreConfig();
 
     @Option(names = "--kafka-set", paramLabel = "KEY=VALUE", description = "A setting for every Kafka node.")
     Map<String, String> kafkaSettings = new LinkedHashMap<>();
@@ -79,12 +80,17 @@ public final class ComparisonConfig {
 
     int getBrokerCount(Workload workload) {
         return Objects.requireNonNullElse(
-                brokerCount, workload == Workload.MANY_CLIENTS || workload == Workload.SLOW_BROKER ? 6 : 3);
+                brokerCount,
+                switch (workload) {
+                    case MANY_CLIENTS, SLOW_BROKER, MOVING_PAUSE -> 6;
+                    default -> 3;
+                });
     }
 
     ClusterFault getFault(Workload workload) {
         ClusterFault defaultFault = switch (workload) {
             case SLOW_BROKER -> ClusterFault.PAUSES;
+            case MOVING_PAUSE -> ClusterFault.MOVING_PAUSE;
             case FAILOVER -> ClusterFault.KILL;
             case REPLAY_REBUILD, MANY_CLIENTS -> ClusterFault.REBUILD;
             default -> ClusterFault.NONE;

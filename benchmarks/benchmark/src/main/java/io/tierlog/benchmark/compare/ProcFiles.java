@@ -41,13 +41,22 @@ final class ProcFiles {
 
     /** Returns the CPU time of the whole machine that was not idle, time stolen by the hypervisor included. */
     static double readBusyCpuSeconds() {
+        // user, nice, system, irq, softirq and steal
+        return sumCpuSeconds(1, 2, 3, 6, 7, 8);
+    }
+
+    /** Returns the time for which the hypervisor did not run this machine's runnable CPUs. */
+    static double readStealSeconds() {
+        return sumCpuSeconds(8);
+    }
+
+    private static double sumCpuSeconds(int... fieldIndexes) {
         String[] fields = readText(Path.of("/proc/stat"))
                 .lines()
                 .findFirst()
                 .orElseThrow()
                 .split(" +");
-        // user, nice, system, irq, softirq and steal
-        return IntStream.of(1, 2, 3, 6, 7, 8)
+        return IntStream.of(fieldIndexes)
                         .mapToLong(index -> Long.parseLong(fields[index]))
                         .sum()
                 / CLOCK_TICKS_PER_SECOND;

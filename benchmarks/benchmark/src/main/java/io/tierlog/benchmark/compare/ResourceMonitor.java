@@ -53,7 +53,9 @@ final class ResourceMonitor implements AutoCloseable {
     private final CpuCounter storeCpu;
     private final ThreadCpuCounter brokerThreadCpu;
     private final double initialBusySeconds = ProcFiles.readBusyCpuSeconds();
+    private final double initialStealSeconds = ProcFiles.readStealSeconds();
     private final ProxyStatistics.Traffic initialTraffic;
+    private final ProxyStatistics.Traffic initialTailTraffic;
     private final ScheduledExecutorService sampler = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().daemon().factory());
     private long brokerResidentBytes;
@@ -67,6 +69,7 @@ final class ResourceMonitor implements AutoCloseable {
         storeCpu = new CpuCounter(store::processes);
         brokerThreadCpu = new ThreadCpuCounter(cluster.getBrokers());
         initialTraffic = store.getTraffic();
+        initialTailTraffic = store.getTailTraffic();
         sampler.scheduleAtFixedRate(this::sampleProcesses, 0, 1, TimeUnit.SECONDS);
     }
 
@@ -95,7 +98,9 @@ final class ResourceMonitor implements AutoCloseable {
         double storeSeconds = storeCpu.sampleSeconds();
         double otherSeconds =
                 ProcFiles.readBusyCpuSeconds() - initialBusySeconds - brokerSeconds - controllerSeconds - storeSeconds;
+        double stealSeconds = ProcFiles.readStealSeconds() - initialStealSeconds;
         ProxyStatistics.Traffic traffic = store.getTraffic();
+        ProxyStatistics.Traffic tailTraffic = store.getTailTraffic();
         Map<String, Double> metrics = new LinkedHashMap<>();
         metrics.put("broker CPU-s/GB", brokerSeconds / gigabytes);
         metrics.put("controller CPU-s/GB", controllerSeconds / gigabytes);
@@ -107,9 +112,12 @@ final class ResourceMonitor implements AutoCloseable {
         });
         metrics.put("store cores", storeSeconds / seconds);
         metrics.put("other cores", Math.max(0, otherSeconds / seconds - load.generatorCores()));
+        metrics.put("steal cores", stealSeconds / seconds);
         metrics.put("broker RSS MB", brokerResidentBytes / 1e6);
         metrics.put("controller RSS MB", controllerResidentBytes / 1e6);
         metrics.put("upload MB/s", (traffic.uploadedBytes() - initialTraffic.uploadedBytes()) / 1e6 / seconds);
+        metrics.put("tail PUT/s", (tailTraffic.putCount() - initialTailTraffic.putCount()) / seconds);
+        metrics.put("tail MB/s", (tailTraffic.uploadedBytes() - initialTailTraffic.uploadedBytes()) / 1e6 / seconds);
         if (hasReplay) {
             metrics.put(
                     "download MB/s", (traffic.downloadedBytes() - initialTraffic.downloadedBytes()) / 1e6 / seconds);

@@ -1,6 +1,7 @@
 package io.tierlog.benchmark.compare;
 
 import java.io.IOException;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -19,6 +20,7 @@ final class TierlogCluster implements Cluster {
     private static final Logger LOG = LoggerFactory.getLogger(TierlogCluster.class);
 
     private static final int DEFAULT_BROKER_COUNT = 3;
+    private static final int HTTP_PORT_OFFSET = 100;
     private static final String EMBEDDED_STORE_NAME = "store";
 
     private final Workspace workspace;
@@ -28,6 +30,8 @@ final class TierlogCluster implements Cluster {
     private final List<String> brokerNames;
     private final List<String> controllerNames = listNodeNames("controller-", CONTROLLER_COUNT);
     private final Map<String, ProcessHandle> nodes = new ConcurrentHashMap<>();
+
+    private boolean secured;
 
     private TierlogCluster(Workspace workspace, String launcherCpus, Path launcher, int brokerCount) {
         brokerNames = listNodeNames("broker-", brokerCount);
@@ -42,6 +46,7 @@ final class TierlogCluster implements Cluster {
             throws IOException, InterruptedException {
         TierlogCluster cluster = new TierlogCluster(workspace, layout.supportCpus(), launcher, layout.getBrokerCount());
         workspace.addCloseAction(cluster::killNodesAndSaveLogs);
+        cluster.secured = overrides.containsKey("cluster.secret.file");
         List<String> options = new ArrayList<>(List.of(
                 "--brokers",
                 String.valueOf(layout.getBrokerCount()),
@@ -79,6 +84,14 @@ final class TierlogCluster implements Cluster {
     @Override
     public List<ProcessHandle> getControllers() {
         return controllerNames.stream().map(nodes::get).filter(Objects::nonNull).toList();
+    }
+
+    @Override
+    public List<URI> listMetricsEndpoints() {
+        return IntStream.range(0, secured ? 0 : brokerNames.size())
+                .mapToObj(index -> URI.create(
+                        "http://127.0.0.1:%d/metrics".formatted(workspace.basePort + HTTP_PORT_OFFSET + index)))
+                .toList();
     }
 
     @Override

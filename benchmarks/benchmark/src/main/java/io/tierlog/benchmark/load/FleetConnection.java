@@ -31,7 +31,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * An idempotent producer of one key, with one record per request. After a retriable error or a disconnect it resends
+ * An idempotent producer of one key, with one batch per request. After a retriable error or a disconnect it resends
  * every unacknowledged batch in order; the leader answers those that it has with their original offsets. Owned by the
  * shard's event loop.
  */
@@ -57,7 +57,9 @@ final class FleetConnection {
         FAILED
     }
 
-    private record Batch(MemoryRecords records, int checksum) {}
+    private record SentRecord(int checksum, long scheduledNanos) {}
+
+    private record Batch(MemoryRecords records, List<SentRecord> sentRecords) {}
 
     private final FleetShard shard;
     private final LoadContext context;
@@ -75,6 +77,7 @@ final class FleetConnection {
     private long producerId = RecordBatch.NO_PRODUCER_ID;
     private short producerEpoch;
     private long nextSequence;
+    private long acknowledgedCount;
     private int nextRequestId;
     private int nextResponseId;
     private long lastProgressNanos;
@@ -244,16 +247,15 @@ final class FleetConnection {
 
     private void sendBatches() {
         // The first batch is sent alone: Kafka accepts any sequence number from a producer that it does not know.
-        int maxInFlightCount = nextSequence > unacknowledged.size()
-                ? context.config.getWorkload().getMaxInFlightCount()
-                : 1;
+        int maxInFlightCount =
+                acknowledgedCount > 0 ? context.config.getWorkload().getMaxInFlightCount() : 1;
         Channel written = null;
         while (state == State.PRODUCING && getInFlightCount() < maxInFlightCount) {
             if (getInFlightCount() == unacknowledged.size()) {
                 if (backlog.isEmpty()) {
                     break;
                 }
-                unacknowledged.add(createBatch(backlog.dequeueLong()));
+                unacknowledged.add(createBatch());
             }
             MemoryRecords records = unacknowledged.get(getInFlightCount()).records();
             written = writeRequest(
@@ -270,18 +272,28 @@ final class FleetConnection {
         }
     }
 
-    private Batch createBatch(long scheduledNanos) {
-        long sequence = nextSequence++;
-        byte[] value = context.recordFactory.createValue(shard.random, keyIndex, sequence, scheduledNanos);
+    /** Takes the oldest record of the backlog, and the following ones if the workload batches them. */
+    private Batch createBatch() {
+        long baseSequence = nextSequence;
+        List<byte[]> values = new ArrayList<>(1);
+        List<SentRecord> sentRecords = new ArrayList<>(1);
+        int valueBytes = 0;
+        while (!backlog.isEmpty() && valueBytes < context.config.getWorkload().getFleetBatchBytes()) {
+            long scheduledNanos = backlog.dequeueLong();
+            byte[] value = context.recordFactory.createValue(shard.random, keyIndex, nextSequence++, scheduledNanos);
+            values.add(value);
+            sentRecords.add(new SentRecord(RecordFormat.getChecksum(ByteBuffer.wrap(value)), scheduledNanos));
+            valueBytes += value.length;
+        }
         MemoryRecords records = FleetProtocol.createBatch(
                 shard.compression,
                 producerId,
                 producerEpoch,
-                (int) (sequence & Integer.MAX_VALUE),
+                (int) (baseSequence & Integer.MAX_VALUE),
                 context.keySpace.getKey(keyIndex),
-                value);
-        shard.recordBatchSize(value.length, records.sizeInBytes());
-        return new Batch(records, RecordFormat.getChecksum(ByteBuffer.wrap(value)));
+                values);
+        shard.recordBatchSize(valueBytes, records.sizeInBytes());
+        return new Batch(records, sentRecords);
     }
 
     private void handleResponse(ByteBuffer frame) {
@@ -347,7 +359,7 @@ final class FleetConnection {
                 response.responses().iterator().next().partitionResponses().getFirst();
         Errors error = Errors.forCode(result.errorCode());
         if (error == Errors.NONE) {
-            context.recordAcknowledgement(keyIndex, unacknowledged.removeFirst().checksum(), result.baseOffset());
+            acknowledgeBatch(unacknowledged.removeFirst(), result.baseOffset());
         } else if (error.exception() instanceof RetriableException) {
             ProduceResponseData.NodeEndpoint hint =
                     response.nodeEndpoints().find(result.currentLeader().leaderId());
@@ -361,8 +373,18 @@ final class FleetConnection {
             retryWhenIdle();
         } else {
             failProducer("Produce returned %s for sequence=%d: %s"
-                    .formatted(error, nextSequence - unacknowledged.size(), result.errorMessage()));
+                    .formatted(error, acknowledgedCount, result.errorMessage()));
         }
+    }
+
+    /** {@code baseOffset} is negative if the broker acknowledged a retry without its offset. */
+    private void acknowledgeBatch(Batch batch, long baseOffset) {
+        long offset = baseOffset;
+        for (SentRecord sent : batch.sentRecords()) {
+            context.recordAcknowledgement(
+                    keyIndex, sent.checksum(), baseOffset < 0 ? baseOffset : offset++, sent.scheduledNanos());
+        }
+        acknowledgedCount += batch.sentRecords().size();
     }
 
     private void retryWhenIdle() {
@@ -378,7 +400,7 @@ final class FleetConnection {
         state = State.FAILED;
         context.violations.add("Producer failed: %s (keyIndex=%d, partition=%d, producerId=%d)"
                 .formatted(cause, keyIndex, partition, producerId));
-        context.abandonedCount.add(unacknowledged.size());
+        context.abandonedCount.add(nextSequence - acknowledgedCount);
         unacknowledged.clear();
         discardBacklog(context.timeline.getNanos());
     }

@@ -67,11 +67,21 @@ final class FleetProtocol {
     }
 
     static MemoryRecords createBatch(
-            Compression compression, long producerId, short producerEpoch, int sequence, byte[] key, byte[] value) {
-        ByteBuffer buffer = ByteBuffer.allocate(key.length + value.length + 128);
+            Compression compression,
+            long producerId,
+            short producerEpoch,
+            int sequence,
+            byte[] key,
+            List<byte[]> values) {
+        ByteBuffer buffer = ByteBuffer.allocate(values.stream()
+                        .mapToInt(value -> key.length + value.length + 32)
+                        .sum()
+                + 96);
         MemoryRecordsBuilder builder =
                 MemoryRecords.builder(buffer, compression, 0, producerId, producerEpoch, sequence, false);
-        builder.append(System.currentTimeMillis(), key, value);
+        for (byte[] value : values) {
+            builder.append(System.currentTimeMillis(), key, value);
+        }
         return builder.build();
     }
 

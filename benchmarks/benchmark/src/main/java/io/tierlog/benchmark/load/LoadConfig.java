@@ -385,6 +385,10 @@ public final class LoadConfig {
             properties.putIfAbsent("linger.ms", 500);
             properties.putIfAbsent("buffer.memory", 64 << 20);
         } else {
+            if (workload == Workload.LARGE_BATCH) {
+                properties.putIfAbsent("batch.size", 256 << 10);
+                properties.putIfAbsent("buffer.memory.allocation.strategy", "incremental");
+            }
             properties.putIfAbsent("linger.ms", 5);
             properties.putIfAbsent("max.in.flight.requests.per.connection", workload.getMaxInFlightCount());
         }

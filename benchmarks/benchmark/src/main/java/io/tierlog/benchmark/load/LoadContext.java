@@ -58,7 +58,8 @@ final class LoadContext {
         return schedule;
     }
 
-    void recordAcknowledgement(int keyIndex, int checksum, long offset) {
+    void recordAcknowledgement(int keyIndex, int checksum, long offset, long scheduledNanos) {
+        timeline.recordAcknowledgement(scheduledNanos, timeline.getNanos());
         verifier.recordAcknowledgement(keyIndex, checksum, offset);
         acknowledgedCount.increment();
     }

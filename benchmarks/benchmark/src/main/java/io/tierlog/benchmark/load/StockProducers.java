@@ -91,13 +91,14 @@ final class StockProducers implements Producers {
 
     private void sendRecord(KafkaProducer<byte[], byte[]> producer, int keyIndex, byte[] value) {
         int checksum = RecordFormat.getChecksum(ByteBuffer.wrap(value));
+        long scheduledNanos = RecordFormat.getScheduledNanos(ByteBuffer.wrap(value));
         KeySpace keySpace = context.keySpace;
         producer.send(
                 new ProducerRecord<>(
                         context.config.getTopic(), keySpace.getPartition(keyIndex), keySpace.getKey(keyIndex), value),
                 (metadata, failure) -> {
                     if (failure == null) {
-                        context.recordAcknowledgement(keyIndex, checksum, metadata.offset());
+                        context.recordAcknowledgement(keyIndex, checksum, metadata.offset(), scheduledNanos);
                     } else if (!context.closed) {
                         context.recordFailure(keyIndex, failure.toString());
                     }

@@ -7,24 +7,29 @@ import java.util.Locale;
 public enum Workload {
     FLEET(ProducerType.FLEET, 200, 10_000),
     GATEWAY(ProducerType.GATEWAY, 200, 10_000),
-    DENSE(ProducerType.GATEWAY, 1000, 2500),
+    STOCK(ProducerType.STOCK, 200, 10_000),
+    LARGE_BATCH(ProducerType.STOCK, 200, 10_000),
+    BATCHING_FLEET(ProducerType.FLEET, 200, 10_000),
+    DENSE(ProducerType.STOCK, 1000, 2500),
     BULK(ProducerType.BULK, 48, Double.POSITIVE_INFINITY),
     ONE_PARTITION(ProducerType.BULK, 1, Double.POSITIVE_INFINITY),
-    FAILOVER(ProducerType.GATEWAY, 1000, 2500),
-    REPLAY(ProducerType.GATEWAY, 200, 10_000),
-    REPLAY_REBUILD(ProducerType.GATEWAY, 300, 20_000),
-    DEVICES(ProducerType.GATEWAY, 200, 5000),
+    FAILOVER(ProducerType.STOCK, 1000, 2500),
+    REPLAY(ProducerType.STOCK, 200, 10_000),
+    REPLAY_REBUILD(ProducerType.STOCK, 300, 20_000),
+    DEVICES(ProducerType.STOCK, 200, 5000),
     BURST(ProducerType.MIXED, 150, 30_000),
     MANY_CLIENTS(ProducerType.SERVICE, 600, 30_000),
-    SLOW_BROKER(ProducerType.GATEWAY, 400, 60_000),
+    SLOW_BROKER(ProducerType.STOCK, 400, 60_000),
+    MOVING_PAUSE(ProducerType.STOCK, 400, 40_000),
     SMALL_FLEET(ProducerType.FLEET, 1200, 35_000),
     COMPRESSED(ProducerType.COMPRESSING, 240, 80_000),
-    LAGGING_CONSUMER(ProducerType.GATEWAY, 3000, 30_000);
+    LAGGING_CONSUMER(ProducerType.STOCK, 3000, 30_000);
 
     /** A client implementation with its default producer count, key count and skew. */
     enum ProducerType {
         FLEET(4000, 4000, 0.536),
         GATEWAY(8, 60_000, 0.7),
+        STOCK(8, 60_000, 0.7),
         BULK(4, 60_000, 0),
         MIXED(24, 60_000, 1),
         SERVICE(100, 60_000, 0.7),
@@ -79,6 +84,11 @@ public enum Workload {
 
     int getMaxInFlightCount() {
         return producerType == ProducerType.GATEWAY || this == SMALL_FLEET ? 1 : 5;
+    }
+
+    /** Returns the value bytes at which a fleet connection adds no further waiting record to a batch. */
+    int getFleetBatchBytes() {
+        return this == BATCHING_FLEET ? 256 << 10 : 1;
     }
 
     int getConsumerSetCount() {

@@ -10,6 +10,7 @@ import java.util.stream.Stream;
  * @param megabytesPerSecond the same in value bytes
  * @param unsentCount records that were scheduled and never sent; {@code latency} includes the time that they waited
  * @param latency from the scheduled send time to the return of {@code poll}
+ * @param acknowledgementLatency from the scheduled send time to the producer's receipt of the acknowledgement
  * @param intervals {@code latency} for each 10 s of scheduled send time
  * @param gapMs the longest time that a partition had a scheduled, undelivered record and delivered nothing
  * @param schedulingLag from the scheduled send time until the generator handled the arrival
@@ -22,6 +23,7 @@ public record LoadResult(
         double megabytesPerSecond,
         long unsentCount,
         Latency latency,
+        Latency acknowledgementLatency,
         List<Latency> intervals,
         double gapMs,
         Latency schedulingLag,
@@ -45,6 +47,7 @@ public record LoadResult(
                 megabytesPerSecond + other.megabytesPerSecond,
                 unsentCount + other.unsentCount,
                 latency.mergeWith(other.latency),
+                acknowledgementLatency.mergeWith(other.acknowledgementLatency),
                 Latency.mergeLists(intervals, other.intervals),
                 Math.max(gapMs, other.gapMs),
                 schedulingLag.mergeWith(other.schedulingLag),

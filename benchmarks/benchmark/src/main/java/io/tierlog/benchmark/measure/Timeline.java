@@ -20,6 +20,8 @@ public final class Timeline {
 
     private static final class Second {
         final AbstractHistogram latency = new IntCountsHistogram(Latency.MAX_MICROS, Latency.SIGNIFICANT_DIGITS);
+        final AbstractHistogram acknowledgementLatency =
+                new IntCountsHistogram(Latency.MAX_MICROS, Latency.SIGNIFICANT_DIGITS);
         final AbstractHistogram schedulingLag = new IntCountsHistogram(Latency.MAX_MICROS, Latency.SIGNIFICANT_DIGITS);
         final List<UploadLag.Sample> uploadSamples = new ArrayList<>();
         long deliveredCount;
@@ -64,9 +66,16 @@ public final class Timeline {
         second.gapNanos = Math.max(second.gapNanos, gapNanos);
     }
 
+    public synchronized void recordAcknowledgement(long scheduledNanos, long acknowledgementNanos) {
+        getSecondAt(scheduledNanos)
+                .acknowledgementLatency
+                .recordValue(convertToMicros(acknowledgementNanos - scheduledNanos));
+    }
+
     public synchronized void recordUnsent(long scheduledNanos, long waitedNanos) {
         Second second = getSecondAt(scheduledNanos);
         second.latency.recordValueWithCount(convertToMicros(waitedNanos), consumerSetCount);
+        second.acknowledgementLatency.recordValue(convertToMicros(waitedNanos));
         second.unsentCount++;
     }
 
@@ -105,6 +114,7 @@ public final class Timeline {
                 range.stream().mapToLong(second -> second.deliveredBytes).sum() / setSeconds / 1e6,
                 range.stream().mapToLong(second -> second.unsentCount).sum(),
                 getLatency(startSecond, endSecond),
+                mergeHistograms(startSecond, endSecond, second -> second.acknowledgementLatency),
                 getLatencies(startSecond, endSecond, INTERVAL_SECONDS),
                 seconds.stream()
                                 .skip(startSecond)

@@ -10,7 +10,7 @@ import java.util.List;
 
 /** The JSON form of a list of runs. */
 public record ResultFile(int formatVersion, List<RunResult> runs) {
-    private static final int FORMAT_VERSION = 1;
+    private static final int FORMAT_VERSION = 2;
     /** The output also has derived properties, such as a step's outcome, which reading ignores. */
     private static final ObjectMapper MAPPER =
             new ObjectMapper().disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES);

@@ -14,7 +14,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-/** Formats runs as text: details, a row for each step, and a summary that compares the systems. */
+/** Formats runs as text: details, a row for each step, the brokers' stages, and a summary that compares the systems. */
 public final class ResultTable {
     private static final int MAX_LISTED_INTERVAL_COUNT = 30;
 
@@ -23,6 +23,7 @@ public final class ResultTable {
     private record Metric(String title, ToDoubleFunction<RunResult> getValue) {}
 
     private static final List<Column> LOAD_COLUMNS = List.of(
+            new Column("store", StepResult::store),
             createColumn("offered/s", StepResult::offeredRate),
             new Column("outcome", step -> step.getOutcome().name()),
             createColumn("records/s", step -> step.load().recordsPerSecond()),
@@ -31,6 +32,8 @@ public final class ResultTable {
             createColumn("p99", step -> step.load().latency().p99Ms()),
             createColumn("p99.9", step -> step.load().latency().p999Ms()),
             new Column("window-p99", step -> formatPercentiles(step.windows(), 3)),
+            createColumn("ack-p50", step -> step.load().acknowledgementLatency().p50Ms()),
+            createColumn("ack-p99", step -> step.load().acknowledgementLatency().p99Ms()),
             createColumn("gap", step -> step.load().gapMs()),
             createColumn("unsent", step -> (double) step.load().unsentCount()),
             createColumn(
@@ -64,10 +67,37 @@ public final class ResultTable {
                         .toList());
             }
         }
-        text.append("\nTimes are in milliseconds.\n").append(alignRows(rows));
+        text.append("\nTimes are in milliseconds.\n").append(alignRows(rows)).append(formatStages(runs));
         groupRuns(runs, RunResult::workload)
                 .forEach((workload, workloadRuns) -> text.append('\n').append(formatSummary(workload, workloadRuns)));
         return text.toString();
+    }
+
+    /** One row per histogram of the brokers, and one column per step that has any. */
+    private static String formatStages(List<RunResult> runs) {
+        List<String> titles = new ArrayList<>(List.of("stage p50/p99"));
+        List<StepResult> steps = new ArrayList<>();
+        for (RunResult run : runs) {
+            for (StepResult step : run.steps()) {
+                if (!step.listStages().isEmpty()) {
+                    titles.add("%s,%s,%s".formatted(run.system(), step.store(), formatNumber(step.offeredRate())));
+                    steps.add(step);
+                }
+            }
+        }
+        List<List<String>> rows = new ArrayList<>(List.of(titles));
+        steps.stream()
+                .flatMap(step -> step.listStages().stream())
+                .distinct()
+                .forEach(stage ->
+                        rows.add(Stream.concat(Stream.of(stage), steps.stream().map(step -> formatStage(step, stage)))
+                                .toList()));
+        return steps.isEmpty() ? "" : "\n" + alignRows(rows);
+    }
+
+    private static String formatStage(StepResult step, String stage) {
+        return formatNumber(step.getMetric(StepResult.getStageMetricName(stage, 50))) + "/"
+                + formatNumber(step.getMetric(StepResult.getStageMetricName(stage, 99)));
     }
 
     static Map<String, List<RunResult>> groupRuns(List<RunResult> runs, Function<RunResult, String> getKey) {
@@ -104,6 +134,7 @@ public final class ResultTable {
             metrics.put("look-ups/s", step.replay().lookupsPerSecond());
         }
         metrics.putAll(step.clusterMetrics());
+        metrics.keySet().removeIf(StepResult::isStageMetric);
         return metrics;
     }
 
@@ -156,6 +187,8 @@ public final class ResultTable {
         metrics.add(createMetric("MB/s", step -> step.load().megabytesPerSecond()));
         metrics.add(createMetric("p99", step -> step.load().latency().p99Ms()));
         metrics.add(createMetric("p99.9", step -> step.load().latency().p999Ms()));
+        metrics.add(createMetric(
+                "ack p99", step -> step.load().acknowledgementLatency().p99Ms()));
         metrics.add(createMetric("gap", step -> step.load().gapMs()));
         runs.stream()
                 .flatMap(run -> run.steps().stream())

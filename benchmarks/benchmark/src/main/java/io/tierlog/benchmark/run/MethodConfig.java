@@ -58,6 +58,10 @@ public final class MethodConfig {
         return search || rates.size() > 1;
     }
 
+    public int getListedRateCount() {
+        return rates.size();
+    }
+
     public int getDurationSeconds() {
         return Objects.requireNonNullElse(durationSeconds, windowCount * windowSeconds);
     }

@@ -15,6 +15,11 @@ public interface StepObserver {
         }
     };
 
+    /** Sets the conditions of the step {@code stepIndex} (from 0) before its warm-up, and returns {@link StepResult#store}. */
+    default String prepareStep(int stepIndex) {
+        return "-";
+    }
+
     void beginMeasurement();
 
     /** Returns further metrics by name. It is called before the records in flight are drained. */

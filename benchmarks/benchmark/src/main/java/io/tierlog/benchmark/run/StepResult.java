@@ -11,11 +11,13 @@ import java.util.stream.Stream;
 /**
  * The measurements at one rate.
  *
+ * @param store the name of the store's delay, or {@code -} if the benchmark does not control it
  * @param offeredRate records/s of all generators; infinite for a closed loop
  * @param windows the latency of each measured window
  * @param clusterMetrics what the {@link StepObserver} measured
  */
 public record StepResult(
+        String store,
         double offeredRate,
         double latencyLimitMs,
         int requiredWindowCount,
@@ -23,6 +25,9 @@ public record StepResult(
         LoadResult load,
         ReplayResult replay,
         Map<String, Double> clusterMetrics) {
+
+    private static final String STAGE_PREFIX = "stage ";
+    private static final String MEDIAN_SUFFIX = " p50";
 
     public enum Outcome {
         PASS,
@@ -52,10 +57,32 @@ public record StepResult(
                 .toList();
     }
 
+    /** Returns the key in {@link #clusterMetrics} of a percentile, in milliseconds, of one of the brokers' histograms. */
+    public static String getStageMetricName(String stage, int percentile) {
+        return STAGE_PREFIX + stage + " p" + percentile;
+    }
+
+    public static boolean isStageMetric(String name) {
+        return name.startsWith(STAGE_PREFIX);
+    }
+
+    public List<String> listStages() {
+        return clusterMetrics.keySet().stream()
+                .filter(name -> isStageMetric(name) && name.endsWith(MEDIAN_SUFFIX))
+                .map(name -> name.substring(STAGE_PREFIX.length(), name.length() - MEDIAN_SUFFIX.length()))
+                .toList();
+    }
+
+    /** Returns a value of {@link #clusterMetrics}, or NaN. */
+    public double getMetric(String name) {
+        return clusterMetrics.getOrDefault(name, Double.NaN);
+    }
+
     StepResult addMetrics(Map<String, Double> metrics) {
         Map<String, Double> allMetrics = new LinkedHashMap<>(clusterMetrics);
         allMetrics.putAll(metrics);
-        return new StepResult(offeredRate, latencyLimitMs, requiredWindowCount, windows, load, replay, allMetrics);
+        return new StepResult(
+                store, offeredRate, latencyLimitMs, requiredWindowCount, windows, load, replay, allMetrics);
     }
 
     StepResult mergeWith(StepResult other) {
@@ -64,6 +91,7 @@ public record StepResult(
                     "Cannot merge offeredRate=%s with offeredRate=%s".formatted(offeredRate, other.offeredRate));
         }
         return new StepResult(
+                store,
                 offeredRate,
                 latencyLimitMs,
                 requiredWindowCount,

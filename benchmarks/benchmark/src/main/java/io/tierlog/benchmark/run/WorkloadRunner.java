@@ -64,6 +64,7 @@ public final class WorkloadRunner {
                     OptionalDouble.of(method.rates.isEmpty() ? loadConfig.getRate() : method.rates.getFirst());
             while (rate.isPresent()) {
                 StepResult step = runStep(
+                        observer.prepareStep(steps.size()),
                         generator,
                         replay,
                         devices,
@@ -113,6 +114,7 @@ public final class WorkloadRunner {
     }
 
     private StepResult runStep(
+            String store,
             LoadGenerator generator,
             ReplayLoad replay,
             @Nullable DeviceFleet devices,
@@ -150,6 +152,7 @@ public final class WorkloadRunner {
             violations.addAll(laggingConsumer.getViolations());
         }
         return new StepResult(
+                store,
                 rate,
                 method.latencyLimitMs,
                 method.getRequiredWindowCount(stepSeconds),

@@ -79,6 +79,7 @@ final class FakeCluster implements AutoCloseable {
     private final List<ServerSocket> listeners = new ArrayList<>();
     private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
     final AtomicLong nextProducerId = new AtomicLong();
+    final AtomicLong maxBatchRecordCount = new AtomicLong();
     private volatile int leaderEpoch;
 
     FakeCluster(int partitionCount) throws IOException {
@@ -222,7 +223,9 @@ final class FakeCluster implements AutoCloseable {
                 result.setErrorCode(Errors.NOT_ENOUGH_REPLICAS.code());
                 continue;
             }
-            OptionalLong baseOffset = partitions.get(data.index()).appendBatch((MemoryRecords) data.records());
+            MemoryRecords records = (MemoryRecords) data.records();
+            maxBatchRecordCount.accumulateAndGet(records.firstBatch().countOrNull(), Math::max);
+            OptionalLong baseOffset = partitions.get(data.index()).appendBatch(records);
             if (fault == ProduceFault.DISCONNECT) {
                 throw new IOException("Injected disconnect");
             }

@@ -33,7 +33,7 @@ class LoadGeneratorTest {
     }
 
     @ParameterizedTest
-    @EnumSource(names = {"FLEET", "GATEWAY"})
+    @EnumSource(names = {"FLEET", "BATCHING_FLEET", "GATEWAY"})
     void deliversEachRecordOnceThroughErrorsDisconnectsAndLeaderChanges(Workload workload) throws InterruptedException {
         try (LoadGenerator load = LoadGenerator.start(createConfig(workload))) {
             load.waitForDeliveries(200, TIMEOUT);
@@ -49,6 +49,7 @@ class LoadGeneratorTest {
             LoadResult result = load.stop().requireVerified();
             assertThat(cluster.produceFaults).isEmpty();
             assertThat(result.unsentCount()).isZero();
+            assertThat(result.acknowledgementLatency().count()).isEqualTo(load.getAcknowledgedCount());
             assertThat(result.latency().count()).isEqualTo(load.getAcknowledgedCount());
         }
     }
@@ -87,6 +88,19 @@ class LoadGeneratorTest {
             LoadResult result = load.stop().requireVerified();
             assertThat(result.unsentCount()).isPositive();
             assertThat(result.latency().count()).isEqualTo(result.unsentCount() + load.getAcknowledgedCount());
+        }
+    }
+
+    @Test
+    void batchingFleetSendsItsWaitingRecordsInOneBatch() throws InterruptedException {
+        try (LoadGenerator load =
+                LoadGenerator.connect(createConfig(Workload.BATCHING_FLEET).setProducerCount(1))) {
+            // Records accumulate during the backoff after the refusal.
+            cluster.produceFaults.add(FakeCluster.ProduceFault.NOT_ENOUGH_REPLICAS);
+            load.setRate(2000);
+            load.waitForDeliveries(500, TIMEOUT);
+            load.stop().requireVerified();
+            assertThat(cluster.maxBatchRecordCount.get()).isGreaterThan(1);
         }
     }
 
@@ -141,7 +155,7 @@ class LoadGeneratorTest {
                 .setTopic(FakeCluster.TOPIC)
                 .setPartitionCount(PARTITION_COUNT)
                 .setReplicationFactor(1)
-                .setProducerCount(workload == Workload.FLEET ? 8 : 2)
+                .setProducerCount(workload.producerType == Workload.ProducerType.FLEET ? 8 : 2)
                 .setRecordBytes(100)
                 .setRate(2000);
     }

@@ -26,8 +26,8 @@ class ReportTest {
 
     @Test
     void refusesANewerFormat(@TempDir Path directory) throws IOException {
-        Path file = Files.writeString(directory.resolve("runs.json"), "{\"formatVersion\": 2}");
-        assertThatThrownBy(() -> ResultFile.readRuns(file)).hasMessageContaining("formatVersion=2");
+        Path file = Files.writeString(directory.resolve("runs.json"), "{\"formatVersion\": 3}");
+        assertThatThrownBy(() -> ResultFile.readRuns(file)).hasMessageContaining("formatVersion=3");
     }
 
     @Test
@@ -54,6 +54,16 @@ class ReportTest {
     }
 
     @Test
+    void printsStagesAndAcknowledgementLatency() {
+        List<RunResult> runs = List.of(createRun("a", createStep(60_000, 5)));
+        assertThat(ResultTable.formatRuns(runs))
+                .containsPattern("a,fixed,60000\nput +31/62\n")
+                .containsPattern("ack p99 +100\n");
+        assertThat(CompactTable.formatRuns(runs))
+                .endsWith("# a fleet\nfixed 60 PASS 5.0/5.0 100/100 | - 150 - - 0.0 | - - - 31/62 -\n");
+    }
+
+    @Test
     void plotsEachStepAndEscapesNames() {
         String svg = LatencyPlot.renderSvg(List.of(createRun("<a>", createStep(1000, 5), createStep(2000, 80))));
         assertThat(svg.split("<circle")).hasSize(3);
@@ -67,13 +77,15 @@ class ReportTest {
     private static StepResult createStep(double rate, long latencyMs, String... violations) {
         Timeline timeline = new Timeline(1, 1000);
         timeline.recordDeliveries(latencyMs * 1_000_000, LongList.of(0), 1000, 0);
+        timeline.recordAcknowledgement(0, 100_000_000);
         return new StepResult(
+                "fixed",
                 rate,
                 50,
                 1,
                 timeline.getLatencies(0, 1, 1),
                 timeline.getResult(0, 1, List.of(violations)),
                 ReplayResult.NONE,
-                Map.of());
+                Map.of("stage put p50", 31.0, "stage put p99", 62.0, "tail PUT/s", 150.0));
     }
 }

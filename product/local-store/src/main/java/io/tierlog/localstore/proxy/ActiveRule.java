@@ -8,20 +8,24 @@ import org.jspecify.annotations.Nullable;
 
 /** A rule with its counters and its bandwidth schedule. Thread-safe. */
 final class ActiveRule {
-    /** Unused bandwidth of this recent period stays available, which compensates for late wake-ups. */
-    private static final long BURST_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+    private static final long CORRELATION_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+    /** The 99th percentile of the standard normal distribution. */
+    private static final double NORMAL_P99 = 2.3263;
 
     private final FaultRule rule;
     private final @Nullable Pattern uriPattern;
     private final RandomGenerator random;
     private final CountDownLatch removal = new CountDownLatch(1);
+    private final BandwidthLimit sharedBandwidthLimit;
     private long matchCount;
     private long selectedCount;
-    private long nextTransferNanos = System.nanoTime();
+    private long correlationIntervalIndex = Long.MIN_VALUE;
+    private double commonDeviation;
 
     ActiveRule(FaultRule rule, RandomGenerator random) {
         this.rule = rule;
         this.random = random;
+        sharedBandwidthLimit = new BandwidthLimit(rule.value(), removal);
         uriPattern = rule.uriPattern() == null ? null : Pattern.compile(rule.uriPattern());
     }
 
@@ -50,18 +54,27 @@ final class ActiveRule {
     }
 
     void waitForLatency() throws InterruptedException {
-        removal.await(rule.value(), TimeUnit.MILLISECONDS);
+        removal.await(drawLatencyNanos(System.nanoTime()), TimeUnit.NANOSECONDS);
     }
 
-    void waitForBandwidth(int byteCount) throws InterruptedException {
-        removal.await(reserveBandwidth(byteCount), TimeUnit.NANOSECONDS);
+    synchronized long drawLatencyNanos(long nowNanos) {
+        long medianNanos = TimeUnit.MILLISECONDS.toNanos(rule.value());
+        if (rule.p99Ms() == 0) {
+            return medianNanos;
+        }
+        long intervalIndex = Math.floorDiv(nowNanos, CORRELATION_INTERVAL_NANOS);
+        if (intervalIndex != correlationIntervalIndex) {
+            correlationIntervalIndex = intervalIndex;
+            commonDeviation = random.nextGaussian();
+        }
+        double deviation = Math.sqrt(rule.correlation()) * commonDeviation
+                + Math.sqrt(1 - rule.correlation()) * random.nextGaussian();
+        return (long) ((double) medianNanos
+                * Math.pow((double) rule.p99Ms() / (double) rule.value(), deviation / NORMAL_P99));
     }
 
-    /** Returns the nanoseconds until the transfer of {@code byteCount} bytes is due. */
-    private synchronized long reserveBandwidth(int byteCount) {
-        long nowNanos = System.nanoTime();
-        nextTransferNanos = Math.max(nextTransferNanos, nowNanos - BURST_NANOS)
-                + TimeUnit.SECONDS.toNanos(byteCount) / rule.value();
-        return nextTransferNanos - nowNanos;
+    /** Returns the limit for the bodies of one request. */
+    BandwidthLimit getBandwidthLimit() {
+        return rule.fault() == Fault.BANDWIDTH_LIMIT ? sharedBandwidthLimit : new BandwidthLimit(rule.value(), removal);
     }
 }

@@ -11,6 +11,7 @@ import java.util.List;
 final class ControlApi {
     static final String PATH_PREFIX = "/_proxy/";
     static final ObjectMapper JSON = new ObjectMapper();
+    private static final String PREFIX_TRAFFIC_OPERATION = "GET traffic/";
 
     private ControlApi() {}
 
@@ -26,6 +27,15 @@ final class ControlApi {
                 }
                 case "POST held-requests" -> createResponse(HttpResponseStatus.OK, proxy.deliverHeldRequests());
                 case "GET statistics" -> createResponse(HttpResponseStatus.OK, proxy.getStatistics());
+                case "GET traffic" ->
+                    createResponse(
+                            HttpResponseStatus.OK, proxy.getTrafficCounter().getTotalTraffic());
+                case String path
+                when path.startsWith(PREFIX_TRAFFIC_OPERATION) ->
+                    createResponse(
+                            HttpResponseStatus.OK,
+                            proxy.getTrafficCounter()
+                                    .getPrefixTraffic(path.substring(PREFIX_TRAFFIC_OPERATION.length())));
                 default -> createResponse(HttpResponseStatus.NOT_FOUND, "Unknown operation: " + operation);
             };
         } catch (JsonProcessingException invalid) {

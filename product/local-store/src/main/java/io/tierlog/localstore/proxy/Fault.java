@@ -6,6 +6,8 @@ public enum Fault {
     LATENCY,
     /** Limits all selected bodies together to the rule's value, in bytes per second. */
     BANDWIDTH_LIMIT,
+    /** Limits the bodies of each selected request to the rule's value, in bytes per second. */
+    CONNECTION_BANDWIDTH_LIMIT,
     /** Answers 503 SlowDown. */
     THROTTLE,
     /** Answers 500 InternalError. */
@@ -27,5 +29,9 @@ public enum Fault {
     /** Inverts the byte in the middle of the response body. */
     CORRUPT_RESPONSE,
     /** Closes the connection in the middle of the response body. */
-    TRUNCATE_RESPONSE
+    TRUNCATE_RESPONSE;
+
+    boolean isBandwidthLimit() {
+        return this == BANDWIDTH_LIMIT || this == CONNECTION_BANDWIDTH_LIMIT;
+    }
 }

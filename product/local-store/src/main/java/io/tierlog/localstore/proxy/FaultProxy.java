@@ -111,6 +111,10 @@ public final class FaultProxy implements FaultControl, AutoCloseable {
         threads.close();
     }
 
+    TrafficCounter getTrafficCounter() {
+        return counter;
+    }
+
     List<ActiveRule> getActiveRules() {
         return activeRules;
     }

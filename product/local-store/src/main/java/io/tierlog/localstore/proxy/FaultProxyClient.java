@@ -34,6 +34,16 @@ public final class FaultProxyClient implements FaultControl {
         return ControlApi.JSON.readValue(sendRequest("GET", "statistics", ""), ProxyStatistics.class);
     }
 
+    /** Returns {@link ProxyStatistics#total}, at a cost that does not grow with the number of keys. */
+    public ProxyStatistics.Traffic getTraffic() throws IOException {
+        return ControlApi.JSON.readValue(sendRequest("GET", "traffic", ""), ProxyStatistics.Traffic.class);
+    }
+
+    /** Returns the traffic of the keys that start with {@code prefix} and a slash. {@code prefix} has no slash. */
+    public ProxyStatistics.Traffic getPrefixTraffic(String prefix) throws IOException {
+        return ControlApi.JSON.readValue(sendRequest("GET", "traffic/" + prefix, ""), ProxyStatistics.Traffic.class);
+    }
+
     private String sendRequest(String method, String resource, String body) throws IOException {
         URI uri = endpoint.resolve(ControlApi.PATH_PREFIX + resource);
         HttpRequest request = HttpRequest.newBuilder(uri)

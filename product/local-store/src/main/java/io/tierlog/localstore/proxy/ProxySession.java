@@ -27,7 +27,7 @@ final class ProxySession implements Closeable {
     private final FaultProxy proxy;
     private final TrafficCounter counter;
     private final HttpConnection client;
-    private final List<ActiveRule> bandwidthLimits = new ArrayList<>();
+    private final List<BandwidthLimit> bandwidthLimits = new ArrayList<>();
     private @Nullable HttpConnection backend;
     private String path = "";
 
@@ -106,7 +106,8 @@ final class ProxySession implements Closeable {
         bandwidthLimits.clear();
         Fault firstFault = null;
         for (ActiveRule rule : proxy.getActiveRules()) {
-            boolean cumulative = rule.getFault() == Fault.LATENCY || rule.getFault() == Fault.BANDWIDTH_LIMIT;
+            boolean cumulative =
+                    rule.getFault() == Fault.LATENCY || rule.getFault().isBandwidthLimit();
             if ((!cumulative && firstFault != null)
                     || !rule.selectRequest(request.method().name(), request.uri())) {
                 continue;
@@ -114,7 +115,7 @@ final class ProxySession implements Closeable {
             counter.countFault(rule.getFault());
             switch (rule.getFault()) {
                 case LATENCY -> rule.waitForLatency();
-                case BANDWIDTH_LIMIT -> bandwidthLimits.add(rule);
+                case BANDWIDTH_LIMIT, CONNECTION_BANDWIDTH_LIMIT -> bandwidthLimits.add(rule.getBandwidthLimit());
                 default -> firstFault = rule.getFault();
             }
         }
@@ -208,7 +209,7 @@ final class ProxySession implements Closeable {
     }
 
     private void waitForBandwidth(int byteCount) throws InterruptedException {
-        for (ActiveRule limit : bandwidthLimits) {
+        for (BandwidthLimit limit : bandwidthLimits) {
             limit.waitForBandwidth(byteCount);
         }
     }

@@ -11,6 +11,7 @@ final class TrafficCounter {
     private static final int MAX_PATH_COUNT = 200_000;
 
     private final Map<String, Traffic> trafficByPath = new HashMap<>();
+    private final Map<String, Traffic> trafficByPrefix = new HashMap<>();
     private final Map<Fault, Long> faultCounts = new EnumMap<>(Fault.class);
     private Traffic total = Traffic.NONE;
 
@@ -26,14 +27,31 @@ final class TrafficCounter {
         faultCounts.merge(fault, 1L, Long::sum);
     }
 
+    synchronized Traffic getTotalTraffic() {
+        return total;
+    }
+
     synchronized ProxyStatistics getStatistics(int heldRequestCount) {
         return new ProxyStatistics(total, new TreeMap<>(trafficByPath), new EnumMap<>(faultCounts), heldRequestCount);
     }
 
+    /** Returns the traffic of the keys that start with {@code prefix} and a slash. {@code prefix} has no slash. */
+    synchronized Traffic getPrefixTraffic(String prefix) {
+        return trafficByPrefix.getOrDefault(prefix, Traffic.NONE);
+    }
+
     private synchronized void addTraffic(String path, Traffic traffic) {
         total = total.addTraffic(traffic);
-        if (trafficByPath.size() < MAX_PATH_COUNT || trafficByPath.containsKey(path)) {
-            trafficByPath.merge(path, traffic, Traffic::addTraffic);
+        mergeTraffic(trafficByPath, path, traffic);
+        String[] components = path.split("/", 4);
+        if (components.length == 4) {
+            mergeTraffic(trafficByPrefix, components[2], traffic);
+        }
+    }
+
+    private static void mergeTraffic(Map<String, Traffic> trafficByName, String name, Traffic traffic) {
+        if (trafficByName.size() < MAX_PATH_COUNT || trafficByName.containsKey(name)) {
+            trafficByName.merge(name, traffic, Traffic::addTraffic);
         }
     }
 }
