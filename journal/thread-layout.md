@@ -1,5 +1,7 @@
 # Which CPUs a broker's threads use
 
+**This layout is not in the product.** `ThreadPlacer` and the measured commit, b2a9327a, are not in the repository's history. Brokers use the [earlier layout](interval-polling.md).
+
 **Problem.** Gateway's rate is bounded by the Produce round trip, with a quarter of the CPU time unused. The scheduler's statistics showed why: the three shards waited for a CPU for 0.4 to 0.8 seconds
 per second, while they ran for 1.1 to 1.7. The probable cause is that the kernel wakes a thread on the CPU of its waker, so a shard, its WAL thread and its segment writer meet on one CPU while the other is idle.
 A commit passes a shard four times, so each wait counts several times. The floor is a shard that never waits.
