@@ -13,5 +13,4 @@
   Two tests that asserted the uploaded end now assert what a fetch returns, and that `consume` prints the committed transaction.
 - **Cost.** One request to the leader for each query, which fails with a retriable error while the leader is listed but cannot answer. A client that polls the latest offset of a written partition causes up to 2 segments a minute, instead of 4 an hour.
   A job can wait 30 s for its last records, and longer if the leader cannot upload them.
-- **What remains.** Without a leader, a reader knows only the uploaded end and its own earlier answers. It answers with those, since readers are to work while all brokers are down. A search by time without a match then gets a retriable error if such an answer is not uploaded; without that error, as a tester showed, kcat skipped records. `consume` retries it, and kcat exits with it.
-  If the brokers fail within 30 s of such an answer, a job that reads to the end waits for their return, and `consume` fails at its timeout; a lower answer would rewind running jobs instead.
+- **What remained.** Without a leader, a reader answered with the uploaded end or its own earlier answer, which [omitted records](reader-omits-records-without-leader.md).

@@ -20,7 +20,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsPartition;
 import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsTopic;
 import org.apache.kafka.common.message.ListOffsetsResponseData;
@@ -32,32 +31,23 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Answers ListOffsets on a reader. Answers that depend on records which are not uploaded come from the partition's leader,
- * because Spark and Sarama discard a position above the latest offset. Owned by one event loop.
+ * because Spark and Sarama discard a position above the latest offset. Without a leader they get a retriable error. Owned by one event loop.
  */
 final class ReaderOffsetsHandler implements ApiHandler<ListOffsetsRequest> {
     /** Below the time after which {@link GroupForwarder} closes its connection. */
     private static final int MAX_TIMEOUT_MS = 25_000;
 
-    record OffsetKey(PartitionId partitionId, IsolationLevel isolationLevel) {}
-
     /** {@code result} starts with the answer for the uploaded records. */
-    record Query(String topicName, OffsetKey key, long timestamp, ListOffsetsPartitionResponse result) {}
+    record Query(String topicName, PartitionId partitionId, long timestamp, ListOffsetsPartitionResponse result) {}
 
     private final ListOffsetsHandler uploadedOffsets;
     private final ShardMetadata clusterMetadata;
     private final GroupForwarder forwarder;
-    private final Map<OffsetKey, Long> reportedOffsets;
 
-    /** {@code reportedOffsets} has the latest offsets that were reported before their upload. All event loops share it. */
-    ReaderOffsetsHandler(
-            ListOffsetsHandler uploadedOffsets,
-            ShardMetadata clusterMetadata,
-            GroupForwarder forwarder,
-            Map<OffsetKey, Long> reportedOffsets) {
+    ReaderOffsetsHandler(ListOffsetsHandler uploadedOffsets, ShardMetadata clusterMetadata, GroupForwarder forwarder) {
         this.uploadedOffsets = uploadedOffsets;
         this.clusterMetadata = clusterMetadata;
         this.forwarder = forwarder;
-        this.reportedOffsets = reportedOffsets;
     }
 
     @Override
@@ -75,19 +65,15 @@ final class ReaderOffsetsHandler implements ApiHandler<ListOffsetsRequest> {
         MetadataImage image = clusterMetadata.getImage();
         Map<BrokerRegistration, List<Query>> queriesByLeader = new LinkedHashMap<>();
         for (Query query : listQueries(image, request, response)) {
-            Partition partition = image.getPartition(query.key().partitionId());
+            Partition partition = image.getPartition(query.partitionId());
             BrokerRegistration leader = partition == null ? null : findLeader(image, partition);
             if (leader != null) {
                 queriesByLeader.computeIfAbsent(leader, _ -> new ArrayList<>()).add(query);
-            } else if (query.timestamp() == ListOffsetsRequest.LATEST_TIMESTAMP) {
-                query.result()
-                        .setOffset(Math.max(query.result().offset(), reportedOffsets.getOrDefault(query.key(), 0L)));
-            } else if (query.timestamp() >= 0
-                    && partition != null
-                    && reportedOffsets.getOrDefault(query.key(), 0L)
-                            > partition.remoteLog().endOffset()) {
-                // Without a match, a client continues at the latest offset, below which one may exist.
-                query.result().setErrorCode(Errors.LEADER_NOT_AVAILABLE.code());
+            } else if (partition == null || !partition.state().fullyUploaded()) {
+                // The brokers may have committed records above the uploaded ones.
+                setError(
+                        query.result(),
+                        ListOffsetsHandler.translateError(Errors.OFFSET_NOT_AVAILABLE.code(), request.version()));
             }
         }
         return CompletableFuture.allOf(queriesByLeader.entrySet().stream()
@@ -109,7 +95,7 @@ final class ReaderOffsetsHandler implements ApiHandler<ListOffsetsRequest> {
      */
     static List<Query> listQueries(MetadataImage image, ListOffsetsRequest request, ListOffsetsResponseData response) {
         List<Query> queries = new ArrayList<>();
-        IsolationLevel isolationLevel = ListOffsetsHandler.getIsolationLevel(request);
+
         for (int topicIndex = 0; topicIndex < request.topics().size(); topicIndex++) {
             ListOffsetsTopic requestTopic = request.topics().get(topicIndex);
             Topic topic = image.getTopic(requestTopic.name());
@@ -122,18 +108,19 @@ final class ReaderOffsetsHandler implements ApiHandler<ListOffsetsRequest> {
                                 || timestamp == ListOffsetsRequest.MAX_TIMESTAMP
                                 || (timestamp >= 0 && result.offset() < 0))) {
                     if (topic == null) {
-                        result.setErrorCode(Errors.UNKNOWN_TOPIC_OR_PARTITION.code())
-                                .setOffset(-1)
-                                .setTimestamp(-1);
-                        continue;
+                        setError(result, Errors.UNKNOWN_TOPIC_OR_PARTITION.code());
+                    } else {
+                        PartitionId partitionId = new PartitionId(topic.topicId(), result.partitionIndex());
+                        queries.add(new Query(requestTopic.name(), partitionId, timestamp, result));
                     }
-                    OffsetKey key =
-                            new OffsetKey(new PartitionId(topic.topicId(), result.partitionIndex()), isolationLevel);
-                    queries.add(new Query(requestTopic.name(), key, timestamp, result));
                 }
             }
         }
         return queries;
+    }
+
+    private static void setError(ListOffsetsPartitionResponse result, short errorCode) {
+        result.setErrorCode(errorCode).setOffset(-1).setTimestamp(-1);
     }
 
     private CompletableFuture<?> queryLeader(
@@ -169,7 +156,7 @@ final class ReaderOffsetsHandler implements ApiHandler<ListOffsetsRequest> {
                 .exceptionally(_ -> new ListOffsetsResponseData());
     }
 
-    private void applyResponse(List<Query> queries, ListOffsetsResponseData response) {
+    private static void applyResponse(List<Query> queries, ListOffsetsResponseData response) {
         Map<String, Map<Integer, ListOffsetsPartitionResponse>> answers = new HashMap<>();
         response.topics()
                 .forEach(topic -> topic.partitions()
@@ -180,13 +167,7 @@ final class ReaderOffsetsHandler implements ApiHandler<ListOffsetsRequest> {
             ListOffsetsPartitionResponse result = query.result();
             var answer =
                     answers.getOrDefault(query.topicName(), Map.of()).getOrDefault(result.partitionIndex(), unanswered);
-            if (query.timestamp() == ListOffsetsRequest.LATEST_TIMESTAMP && answer.errorCode() == Errors.NONE.code()) {
-                if (answer.offset() > result.offset()) {
-                    reportedOffsets.put(query.key(), answer.offset());
-                } else {
-                    reportedOffsets.remove(query.key());
-                }
-            }
+
             result.setErrorCode(answer.errorCode())
                     .setOffset(answer.offset())
                     .setTimestamp(answer.timestamp())

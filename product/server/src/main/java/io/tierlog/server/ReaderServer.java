@@ -24,11 +24,8 @@ import io.tierlog.server.operator.OperatorRequest;
 import io.tierlog.server.produce.BatchAppender;
 import io.tierlog.server.produce.InitProducerIdHandler;
 import java.io.IOException;
-import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
@@ -44,13 +41,10 @@ final class ReaderServer {
             ApiKeys.INCREMENTAL_ALTER_CONFIGS,
             ApiKeys.DELETE_RECORDS);
 
-    private static final Duration PRUNE_INTERVAL = Duration.ofMinutes(10);
-
     private final NodeEnvironment environment;
     private final NodeConfig config;
     private final ReaderNode reader;
     private final ClientFrontend frontend;
-    private final Map<ReaderOffsetsHandler.OffsetKey, Long> reportedOffsets = new ConcurrentHashMap<>();
 
     ReaderServer(
             NodeEnvironment environment,
@@ -68,7 +62,6 @@ final class ReaderServer {
     KafkaListener startListener() throws IOException {
         ReaderShard firstShard = reader.getShards().getFirst();
         frontend.recordDenials(firstShard.getEventLoop(), reader.getControllerClient());
-        firstShard.getEventLoop().execute(this::pruneReportedOffsets);
         ClientFrontend.RequestQueues queues = frontend.createQueues(loop ->
                 createApiTable(createMetadata(loop, () -> reader.getView().clientImage()), firstShard));
         return frontend.startListener(
@@ -76,12 +69,6 @@ final class ReaderServer {
                         .map(shard -> createShard(shard, queues))
                         .toList(),
                 List.of());
-    }
-
-    private void pruneReportedOffsets() {
-        MetadataImage image = reader.getView().clusterImage();
-        reportedOffsets.keySet().removeIf(key -> image.getPartition(key.partitionId()) == null);
-        reader.getShards().getFirst().getEventLoop().schedule(PRUNE_INTERVAL, this::pruneReportedOffsets);
     }
 
     private KafkaListener.Shard createShard(ReaderShard shard, ClientFrontend.RequestQueues queues) {
@@ -121,8 +108,7 @@ final class ReaderServer {
         ForwardedRequest.API_KEYS.forEach(apiKey -> table.registerHandler(apiKey, forwarder));
         table.registerHandler(
                 ApiKeys.LIST_OFFSETS,
-                new ReaderOffsetsHandler(
-                        new ListOffsetsHandler(metadata, shard), clusterMetadata, forwarder, reportedOffsets));
+                new ReaderOffsetsHandler(new ListOffsetsHandler(metadata, shard), clusterMetadata, forwarder));
         table.registerHandler(
                 ApiKeys.FETCH,
                 frontend.createFetchHandler(metadata, shard, new ReaderPositionCheck(clusterMetadata, forwarder)));

@@ -11,8 +11,10 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
@@ -109,10 +111,13 @@ public final class ConsumeCommand extends ClientCommand {
             List<TopicPartition> partitions = selection.listPartitions(admin);
             consumer.assign(partitions);
             OffsetLookup lookup = new OffsetLookup(admin, createOperatorClient());
-            Map<TopicPartition, Long> endOffsets = lookup.listReadableEnds(partitions, this::printMessage);
+            OffsetLookup.ReadableEnds readableEnds = lookup.listReadableEnds(partitions, this::printMessage);
+            Map<TopicPartition, Long> endOffsets = new LinkedHashMap<>(readableEnds.offsets());
             if (!follow && lookup.isReader()) {
                 // On a reader, an open transaction would delay the end until the upload of its marker.
-                endOffsets.putAll(consumer.endOffsets(partitions));
+                endOffsets.putAll(consumer.endOffsets(partitions.stream()
+                        .filter(partition -> !readableEnds.unprovenPartitions().contains(partition))
+                        .toList()));
             }
             Map<TopicPartition, Long> startOffsets = position.resolveOffsets(lookup, endOffsets);
             skipToTimestamp(consumer, position, startOffsets, endOffsets);
@@ -123,14 +128,31 @@ public final class ConsumeCommand extends ClientCommand {
                 skipToTimestamp(consumer, endPosition, limitOffsets, endOffsets);
                 endOffsets.putAll(limitOffsets);
             }
+            List<TopicPartition> incompletePartitions = listIncompletePartitions(readableEnds, endOffsets);
             startOffsets.forEach(consumer::seek);
             seekToCommits(consumer, partitions);
             // Unlike System.out, this stream reports a closed pipe, which ends the command.
             var output = new BufferedOutputStream(new FileOutputStream(FileDescriptor.out), 64 << 10);
             try (var printer = new RecordPrinter(output, beginStreamedResult(), keySeparator, printPositions)) {
-                printRecords(consumer, endOffsets, printer);
+                if (printRecords(consumer, endOffsets, printer) < maxRecordCount && !incompletePartitions.isEmpty()) {
+                    throw new CommandException(
+                            "The output may lack the latest committed records of %s; check 'tierlog status'"
+                                    .formatted(incompletePartitions));
+                }
             }
         }
+    }
+
+    /** Returns the partitions in which the requested range may continue above {@code endOffsets}. */
+    private List<TopicPartition> listIncompletePartitions(
+            OffsetLookup.ReadableEnds readableEnds, Map<TopicPartition, Long> endOffsets) {
+        Long requestedEndOffset = endPosition == null ? null : endPosition.offset();
+        return readableEnds.unprovenPartitions().stream()
+                .filter(partition -> Objects.equals(
+                                endOffsets.get(partition),
+                                readableEnds.offsets().get(partition))
+                        && !Objects.equals(endOffsets.get(partition), requestedEndOffset))
+                .toList();
     }
 
     /** ListOffsets also matches transaction markers, so this moves {@code offsets} on to the first record at or after a time. */
@@ -195,7 +217,8 @@ public final class ConsumeCommand extends ClientCommand {
         }
     }
 
-    private void printRecords(
+    /** Returns the number of printed records. */
+    private long printRecords(
             KafkaConsumer<byte[], byte[]> consumer, Map<TopicPartition, Long> endOffsets, RecordPrinter printer)
             throws IOException {
         byte[] keyBytes = key == null ? null : key.getBytes(StandardCharsets.UTF_8);
@@ -232,6 +255,7 @@ public final class ConsumeCommand extends ClientCommand {
                 assignAddedPartitions(consumer, endOffsets);
             }
         }
+        return printedCount;
     }
 
     /** Removes the partitions that are read to their end from {@code endOffsets}, and returns whether any remains. */

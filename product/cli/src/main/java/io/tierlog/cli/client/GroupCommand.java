@@ -171,8 +171,9 @@ public final class GroupCommand {
                 Map<Integer, Long> offsets = new TreeMap<>();
                 TextTable table = new TextTable("PARTITION", "NEW OFFSET");
                 OffsetLookup lookup = new OffsetLookup(admin, createOperatorClient());
-                Map<TopicPartition, Long> endOffsets =
-                        lookup.listReadableEnds(selection.listPartitions(admin), this::printMessage);
+                Map<TopicPartition, Long> endOffsets = lookup.listReadableEnds(
+                                selection.listPartitions(admin), this::printMessage)
+                        .offsets();
                 position.resolveOffsets(lookup, endOffsets).forEach((partition, offset) -> {
                     commits.put(partition, new OffsetAndMetadata(offset));
                     offsets.put(partition.partition(), offset);

@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -35,19 +36,29 @@ import org.apache.kafka.common.requests.ListOffsetsResponse;
 
 /**
  * Looks up offsets that depend on the end of a partition. A new leader below {@code min.insync.replicas} may be unable to prove
- * that end, and the admin client would retry its refusal until the timeout, although the committed records are readable.
+ * that end, like a reader while the partition has no leader. The admin client would retry the refusal until its timeout,
+ * although records are readable.
  */
 final class OffsetLookup {
     private static final short LIST_OFFSETS_VERSION = 7;
     private static final short API_VERSIONS_VERSION = 3;
     private static final short FETCH_VERSION = 12;
 
+    /** @param unprovenPartitions those that may have committed records at or above their entry in {@code offsets} */
+    record ReadableEnds(Map<TopicPartition, Long> offsets, Set<TopicPartition> unprovenPartitions) {}
+
     private final Admin admin;
     private final OperatorClient client;
+    private final boolean isReader;
 
-    OffsetLookup(Admin admin, OperatorClient client) {
+    OffsetLookup(Admin admin, OperatorClient client) throws IOException {
         this.admin = admin;
         this.client = client;
+        // A reader offers no transaction requests.
+        var versions = (ApiVersionsResponse) client.sendKafkaRequest(
+                Endpoint.parse(client.findResponsiveServer()),
+                new ApiVersionsRequest.Builder().build(API_VERSIONS_VERSION));
+        this.isReader = versions.apiVersion(ApiKeys.END_TXN.id) == null;
     }
 
     /**
@@ -57,7 +68,7 @@ final class OffsetLookup {
     Map<TopicPartition, Long> listProvenOffsets(Collection<TopicPartition> partitions, long timestamp)
             throws ExecutionException, InterruptedException {
         List<TopicPartition> provenPartitions = new ArrayList<>(partitions);
-        groupUnderReplicatedByLeader(partitions)
+        groupCandidatesByLeader(partitions)
                 .forEach((leader, ledPartitions) ->
                         provenPartitions.removeAll(findRefusals(leader, ledPartitions, timestamp)));
         OffsetSpec spec = OffsetSpec.forTimestamp(timestamp);
@@ -68,30 +79,32 @@ final class OffsetLookup {
     }
 
     /** Returns the end of the readable records of each partition, and passes a warning if that may not be the latest offset. */
-    Map<TopicPartition, Long> listReadableEnds(Collection<TopicPartition> partitions, Consumer<String> warningListener)
+    ReadableEnds listReadableEnds(Collection<TopicPartition> partitions, Consumer<String> warningListener)
             throws ExecutionException, InterruptedException, IOException {
         Map<TopicPartition, Long> endOffsets = listProvenOffsets(partitions, ListOffsetsRequest.LATEST_TIMESTAMP);
-        for (var entry : groupUnderReplicatedByLeader(listMissing(partitions, endOffsets))
-                .entrySet()) {
+        Set<TopicPartition> unprovenPartitions = new LinkedHashSet<>();
+        for (var entry :
+                groupCandidatesByLeader(listMissing(partitions, endOffsets)).entrySet()) {
             fetchHighWatermarks(entry.getKey(), entry.getValue()).forEach((partition, offset) -> {
                 endOffsets.put(partition, offset);
+                unprovenPartitions.add(partition);
                 warningListener.accept(
-                        "Warning: %s is below min.insync.replicas and readable up to offset %d; later records may appear when its replicas return"
-                                .formatted(partition, offset));
+                        "Warning: %s %s and readable up to offset %d; later records may appear when its replicas return"
+                                .formatted(
+                                        partition,
+                                        isReader ? "is without a leader" : "is below min.insync.replicas",
+                                        offset));
             });
         }
         // These partitions have changed their leader or ISR since the first request.
         endOffsets.putAll(
                 PartitionOffsets.listOffsets(admin, listMissing(partitions, endOffsets), OffsetSpec.latest()));
-        return endOffsets;
+        return new ReadableEnds(endOffsets, unprovenPartitions);
     }
 
-    /** Returns whether the bootstrap server is a reader, which offers no transaction requests. */
-    boolean isReader() throws IOException {
-        var response = (ApiVersionsResponse) client.sendKafkaRequest(
-                Endpoint.parse(client.findResponsiveServer()),
-                new ApiVersionsRequest.Builder().build(API_VERSIONS_VERSION));
-        return response.apiVersion(ApiKeys.END_TXN.id) == null;
+    /** Returns whether the bootstrap server is a reader. */
+    boolean isReader() {
+        return isReader;
     }
 
     private static List<TopicPartition> listMissing(
@@ -101,7 +114,8 @@ final class OffsetLookup {
                 .toList();
     }
 
-    private Map<Endpoint, List<TopicPartition>> groupUnderReplicatedByLeader(Collection<TopicPartition> partitions)
+    /** Returns the partitions that their leader may refuse. A reader does not show the ISR. */
+    private Map<Endpoint, List<TopicPartition>> groupCandidatesByLeader(Collection<TopicPartition> partitions)
             throws ExecutionException, InterruptedException {
         Map<String, TopicDescription> topics = admin.describeTopics(partitions.stream()
                         .map(TopicPartition::topic)
@@ -117,7 +131,7 @@ final class OffsetLookup {
             Node leader = info.leader();
             if (leader != null
                     && !leader.isEmpty()
-                    && info.isr().size() < info.replicas().size()) {
+                    && (isReader || info.isr().size() < info.replicas().size())) {
                 partitionsByLeader
                         .computeIfAbsent(new Endpoint(leader.host(), leader.port()), _ -> new ArrayList<>())
                         .add(partition);

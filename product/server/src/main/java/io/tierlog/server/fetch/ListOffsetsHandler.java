@@ -121,7 +121,8 @@ public final class ListOffsetsHandler implements ApiHandler<ListOffsetsRequest> 
                 .map(ListOffsetsPartition::partitionIndex));
     }
 
-    private static short translateError(short errorCode, short version) {
+    /** Returns the equivalent of {@code errorCode} that {@code version} defines. */
+    public static short translateError(short errorCode, short version) {
         return errorCode == Errors.OFFSET_NOT_AVAILABLE.code() && version < FIRST_OFFSET_NOT_AVAILABLE_VERSION
                 ? Errors.LEADER_NOT_AVAILABLE.code()
                 : errorCode;

@@ -44,7 +44,7 @@ class BelowMinimumIsrTest {
         // The leader has committed its epoch.
         assertThat(clients.getOffset(PARTITION, OffsetSpec.latest())).isEqualTo(2);
         assertThat(clients.readValues(PARTITION)).containsExactly("first", "second");
-        CommandResult proven = consumeFrom("earliest");
+        CommandResult proven = consumeFrom("earliest").requireSuccess();
         assertThat(proven.stdout()).isEqualTo("first\nsecond\n");
         assertThat(proven.stderr()).doesNotContain("Warning");
 
@@ -64,11 +64,14 @@ class BelowMinimumIsrTest {
         });
 
         CommandResult unproven = consumeFrom("earliest");
+        assertThat(unproven.exitCode()).isOne();
         assertThat(unproven.stdout()).isEqualTo("first\nsecond\n");
         assertThat(unproven.stderr()).contains("events-0 is below min.insync.replicas and readable up to offset 2");
         assertThat(consumeFrom("1").stdout()).isEqualTo("second\n");
         assertThat(consumeFrom("2020-01-01T00:00:00Z").stdout()).isEqualTo("first\nsecond\n");
-        assertThat(consumeFrom("2200-01-01T00:00:00Z").stdout()).isEmpty();
+        CommandResult unmatched = consumeFrom("2200-01-01T00:00:00Z");
+        assertThat(unmatched.stdout()).isEmpty();
+        assertThat(unmatched.stderr()).contains("may lack the latest committed records of [events-0]");
         JsonNode description = cluster.runCommand("topic", "describe", "--topic", PARTITION.topic(), "--json")
                 .requireSuccess()
                 .parseJson()
@@ -78,7 +81,6 @@ class BelowMinimumIsrTest {
     }
 
     private CommandResult consumeFrom(String position) throws Exception {
-        return cluster.runCommand("consume", "--topic", PARTITION.topic(), "--from", position)
-                .requireSuccess();
+        return cluster.runCommand("consume", "--topic", PARTITION.topic(), "--from", position);
     }
 }

@@ -57,13 +57,13 @@ class UnflushedStopIssuesTest {
                 "the reader has the latest offset", () -> readers.getOffset(PARTITION, OffsetSpec.latest()) == 1);
         assertThat(readers.readValues(PARTITION)).containsExactly("first");
         clients.produceValues(PARTITION, List.of("second"));
-        assertThat(readers.getOffset(PARTITION, OffsetSpec.latest())).isEqualTo(2);
+        long endOffset = readers.getOffset(PARTITION, OffsetSpec.latest());
+        assertThat(endOffset).isEqualTo(2);
         cluster.killNodes(NodeName.nameBroker(1));
 
         try (var consumer = readers.createConsumer(Map.of())) {
             consumer.assign(List.of(PARTITION));
             consumer.seek(PARTITION, 1);
-            long endOffset = consumer.endOffsets(List.of(PARTITION)).get(PARTITION);
             consumer.poll(Duration.ofSeconds(5));
 
             long position = consumer.position(PARTITION);

@@ -3,6 +3,7 @@ package io.tierlog.systemtests.clients;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tierlog.cli.cluster.NodeName;
+import io.tierlog.cli.support.ClusterFlusher;
 import io.tierlog.localstore.proxy.Fault;
 import io.tierlog.localstore.proxy.FaultRule;
 import io.tierlog.objectstore.ObjectStore;
@@ -71,6 +72,9 @@ class ReaderClientsTest {
         expectedRecords.addAll(writeRecords(clients, "later"));
         assertThat(expectedRecords.getLast().offset()).isGreaterThan(1L << 24);
         expectedRecords.sort(Comparator.comparingInt(PrintedRecord::partition));
+        // Spark and Sarama need the latest offset, which a reader knows without a leader only after the flush of a full
+        // stop.
+        new ClusterFlusher(clients.getOperatorClient(), TOPIC, true).flushPartitions(Conditions.TIMEOUT);
         cluster.killNodes(cluster.listNodes(NodeName.Kind.BROKER));
         // The jobs cannot pass the gap before the reader is killed.
         cluster.getStoreFaults()

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.tierlog.cli.cluster.NodeName;
 import io.tierlog.server.status.ClusterStatus;
 import io.tierlog.simulatedio.ExpectedFailure;
+import io.tierlog.systemtests.harness.CommandResult;
 import io.tierlog.systemtests.harness.CommittedReader;
 import io.tierlog.systemtests.harness.Conditions;
 import io.tierlog.systemtests.harness.Programs;
@@ -24,7 +25,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Callable;
-import org.apache.kafka.clients.admin.ListOffsetsResult;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.RecordsToDelete;
@@ -36,7 +36,10 @@ import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.PolicyViolationException;
 import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.FetchResponseData;
+import org.apache.kafka.common.message.ListOffsetsRequestData;
+import org.apache.kafka.common.message.ListOffsetsResponseData;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.ListOffsetsRequest;
 import org.apache.kafka.common.requests.MetadataRequest;
 import org.apache.kafka.common.requests.MetadataResponse;
 import org.junit.jupiter.api.BeforeAll;
@@ -153,28 +156,74 @@ class ReaderTest {
     }
 
     @Test
-    void keepsItsLatestOffsetWhileThePartitionHasNoLeader() throws Exception {
+    void refusesTheQueriesThatDependOnTheEndWhileThePartitionHasNoLeader() throws Exception {
         TopicPartition partition = new TopicPartition("leaderless", 0);
         clients.createTopic(new NewTopic(partition.topic(), Map.of(0, List.of(3))));
         clients.produceValues(partition, List.of("first"));
-        assertThat(readers.readValues(partition)).containsExactly("first");
-        // The second upload for a reader is delayed.
+        clients.flushTopic(partition.topic());
         long timestamp = System.currentTimeMillis() + 60_000;
         try (var producer = clients.createProducer(Map.of())) {
             producer.send(new ProducerRecord<>(partition.topic(), 0, timestamp, "key", "second"))
                     .get();
         }
-        assertThat(readers.getOffset(partition, OffsetSpec.latest())).isEqualTo(2);
+        killLeader(partition);
 
-        CLUSTER.killNodes(NodeName.nameBroker(3));
-        ListOffsetsResult search;
         try {
-            assertThat(readers.getOffset(partition, OffsetSpec.latest())).isEqualTo(2);
-            search = readers.getAdmin().listOffsets(Map.of(partition, OffsetSpec.forTimestamp(timestamp)));
+            for (long target :
+                    List.of(ListOffsetsRequest.LATEST_TIMESTAMP, ListOffsetsRequest.MAX_TIMESTAMP, timestamp)) {
+                assertThat(listOffsetErrors(partition, target))
+                        .contains(Errors.OFFSET_NOT_AVAILABLE)
+                        .doesNotContain(Errors.NONE);
+            }
+            assertThat(readers.getOffset(partition, OffsetSpec.forTimestamp(0))).isZero();
+
+            CommandResult result = consumeFromReader(partition);
+            assertThat(result.stdout()).isEqualTo("first\n");
+            assertThat(result.exitCode()).isOne();
+            assertThat(result.stderr()).contains("leaderless-0");
+            assertThat(consumeFromReader(partition, "--to=1").requireSuccess().stdout())
+                    .isEqualTo("first\n");
         } finally {
             CLUSTER.startNodes();
         }
-        assertThat(search.partitionResult(partition).get().offset()).isEqualTo(1);
+
+        assertThat(readers.getOffset(partition, OffsetSpec.latest())).isEqualTo(2);
+        assertThat(readers.getOffset(partition, OffsetSpec.forTimestamp(timestamp)))
+                .isEqualTo(1);
+    }
+
+    /** Kills broker 3, the only replica of {@code partition}. A query of a reader reflects every earlier change of the metadata. */
+    private static void killLeader(TopicPartition partition) throws Exception {
+        CLUSTER.killNodes(NodeName.nameBroker(3));
+        Conditions.waitUntil(
+                "the partition has no leader",
+                () -> clients.describePartition(partition).leaderId() != 3);
+    }
+
+    /** Returns the error of each reader, without a retry. */
+    private static List<Errors> listOffsetErrors(TopicPartition partition, long timestamp) throws IOException {
+        var request = new ListOffsetsRequestData()
+                .setReplicaId(-1)
+                .setTopics(ListOffsetsRequest.toListOffsetsTopics(
+                        Map.of(partition, new ListOffsetsRequestData.ListOffsetsPartition().setTimestamp(timestamp))));
+        List<Errors> errors = new ArrayList<>();
+        for (NodeName reader : CLUSTER.listNodes(NodeName.Kind.READER)) {
+            try (var connection = new RawConnection(CLUSTER.getLayout().getAddress(reader))) {
+                ListOffsetsResponseData response = connection.call(request, 7);
+                errors.add(Errors.forCode(
+                        response.topics().getFirst().partitions().getFirst().errorCode()));
+            }
+        }
+        return errors;
+    }
+
+    private static CommandResult consumeFromReader(TopicPartition partition, String... options) throws Exception {
+        List<String> arguments = new ArrayList<>(List.of(
+                "consume",
+                "--topic=" + partition.topic(),
+                "--bootstrap-server=" + CLUSTER.getLayout().getReaderServers()));
+        arguments.addAll(List.of(options));
+        return Programs.runTierlog(arguments.toArray(String[]::new));
     }
 
     @Test
@@ -283,28 +332,6 @@ class ReaderTest {
             producer.send(new ProducerRecord<>(partition.topic(), "third")).get();
 
             return query.call();
-        } finally {
-            CLUSTER.startNodes();
-        }
-    }
-
-    @Test
-    @ExpectedFailure("Without a leader, a reader answers the uploaded end as the latest offset")
-    void reportsNoLatestOffsetBelowOneOfAStoppedLeader() throws Exception {
-        TopicPartition partition = new TopicPartition("stopped-leader", 0);
-        clients.createTopic(new NewTopic(partition.topic(), Map.of(0, List.of(3))));
-        clients.produceValues(partition, List.of("first"));
-        clients.flushTopic(partition.topic());
-        // A query of the latest offset would make the leader upload its open segment.
-        Conditions.waitUntil(
-                "the reader knows the topic", () -> readers.getOffset(partition, OffsetSpec.earliest()) == 0);
-        clients.produceValues(partition, List.of("second"));
-        assertThat(clients.getOffset(partition, OffsetSpec.latest())).isEqualTo(2);
-
-        CLUSTER.killNodes(NodeName.nameBroker(3));
-        try {
-            long offset = readers.getOffset(partition, OffsetSpec.latest());
-            assertPromise(() -> assertThat(offset).isEqualTo(2));
         } finally {
             CLUSTER.startNodes();
         }
