@@ -9,11 +9,6 @@
   </parent>
   <artifactId>tierlog-system-tests</artifactId>
 
-  <properties>
-    <!-- Each test class runs a cluster of seven JVMs: one class at a time per four cores. -->
-    <system.test.fork.count>0.25C</system.test.fork.count>
-  </properties>
-
   <dependencies>
     <dependency>
       <groupId>io.tierlog</groupId>
@@ -37,6 +32,11 @@
       <artifactId>archunit-junit6</artifactId>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>org.junit.platform</groupId>
+      <artifactId>junit-platform-launcher</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 
   <build>
@@ -44,13 +44,9 @@
       <plugin>
         <artifactId>maven-surefire-plugin</artifactId>
         <configuration>
-          <forkCount>${system.test.fork.count}</forkCount>
-          <!-- The selection of scripts/test. scripts/test-system replaces it with all classes. -->
+          <!-- The selection of scripts/test. scripts/test-system runs every class, without Surefire. -->
           <includes>
             <include>MainJobTest</include>
-            <include>FullCrashTest</include>
-            <include>ConsumerGroupTest</include>
-            <include>TransactionTest</include>
             <include>StoredObjectFuzzTest</include>
             <include>ModuleBoundaryTest</include>
           </includes>

@@ -3,6 +3,7 @@ package io.tierlog.systemtests.harness;
 import io.tierlog.cli.cluster.Processes;
 import java.io.File;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -20,6 +21,11 @@ public final class Programs {
 
     /** Where {@code scripts/install-tools} installs programs. */
     public static final Path TOOLS_DIRECTORY = REPOSITORY_ROOT.resolve(".tools");
+
+    /** Selects this JVM's class data archive, if it has one. A JVM with another class path ignores the archive. */
+    static final List<String> CLASS_ARCHIVE_OPTIONS = ManagementFactory.getRuntimeMXBean().getInputArguments().stream()
+            .filter(option -> option.startsWith("-XX:SharedArchiveFile=") || option.startsWith("-Xlog:"))
+            .toList();
 
     private static final Duration TIMEOUT = Duration.ofMinutes(8);
 
@@ -76,6 +82,7 @@ public final class Programs {
                         "--enable-native-access=ALL-UNNAMED",
                         "--sun-misc-unsafe-memory-access=allow"),
                 List.of(arguments)));
+        builder.command().addAll(1, CLASS_ARCHIVE_OPTIONS);
         builder.environment().putAll(TestCluster.NODE_ENVIRONMENT);
         return builder;
     }

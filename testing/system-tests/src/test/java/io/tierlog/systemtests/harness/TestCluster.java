@@ -44,7 +44,7 @@ import software.amazon.awssdk.services.s3.S3Client;
 
 /**
  * A cluster of real processes on its own ports, started by the production launcher, with a fault proxy in front of its
- * store. No process outlives the test JVM. A failed test keeps the node logs under {@code target/clusters}.
+ * store. No process outlives the test JVM. A failed test keeps the node logs.
  *
  * <pre>
  * &#64;RegisterExtension final TestCluster cluster = new TestCluster(); // static: one cluster for the whole class
@@ -59,12 +59,16 @@ public final class TestCluster implements BeforeAllCallback, BeforeEachCallback,
     public static final String ACCESS_KEY_ID = "tierlog-test";
     public static final String SECRET_ACCESS_KEY = "tierlog-test-secret";
 
+    /** The system property that names the parent of the clusters' directories, instead of {@code target/clusters}. */
+    public static final String PARENT_DIRECTORY_PROPERTY = "test.cluster.parent.directory";
+
     /** Small, quickly starting JVMs, so that many clusters fit on one machine. */
     public static final Map<String, String> NODE_ENVIRONMENT = Map.of(
             JvmOptions.BROKER_MEMORY_VARIABLE,
             "1024",
             JvmOptions.EXTRA_OPTIONS_VARIABLE,
-            "-Xms64m -XX:ActiveProcessorCount=4 -XX:TieredStopAtLevel=1",
+            "-Xms64m -XX:ActiveProcessorCount=4 -XX:TieredStopAtLevel=1 "
+                    + String.join(" ", Programs.CLASS_ARCHIVE_OPTIONS),
             "AWS_ACCESS_KEY_ID",
             ACCESS_KEY_ID,
             "AWS_SECRET_ACCESS_KEY",
@@ -338,7 +342,8 @@ public final class TestCluster implements BeforeAllCallback, BeforeEachCallback,
     }
 
     private void prepareDirectory(String testName) throws IOException {
-        Path parent = Files.createDirectories(Path.of("target", "clusters"));
+        Path parent =
+                Files.createDirectories(Path.of(System.getProperty(PARENT_DIRECTORY_PROPERTY, "target/clusters")));
         directory = new ClusterDirectory(Files.createTempDirectory(parent, testName + "-"));
         ports = addResource(PortRange.reserveRange());
         addResource(ClusterStopper.killClusterAfterExit(directory));

@@ -16,6 +16,7 @@ import io.tierlog.systemtests.history.checker.HistoryChecker;
 import io.tierlog.systemtests.history.event.Event;
 import io.tierlog.systemtests.history.recorder.HistoryRecorder;
 import io.tierlog.systemtests.history.recorder.RecorderConfig;
+import io.tierlog.systemtests.runner.TestTags;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -27,12 +28,14 @@ import java.util.Map;
 import java.util.stream.Stream;
 import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.resource.ResourceType;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
 /**
  * The history check on a local cluster. The system properties {@code history.seed}, {@code history.rounds} and
  * {@code history.faults} vary it, and {@code history.secured=true} adds TLS, SCRAM, ACLs and a user without permissions.
  */
+@Tag(TestTags.EXCLUSIVE_CPUS)
 abstract class HistoryFixture {
     private static final String NAME_PREFIX = "history";
     private static final int RECORDS_PER_SECOND = 3000;
@@ -105,7 +108,9 @@ abstract class HistoryFixture {
         CheckReport report =
                 HistoryChecker.checkHistory(file, HistoryChecker.DEFAULT_MAX_STALL, faults.getExcludedIntervals());
         System.out.println(report.formatText());
-        assertThat(report.getViolationKinds()).as(report.formatText()).isEmpty();
+        if (!report.getViolationKinds().isEmpty()) {
+            throw new AssertionError(report.formatText() + "\n" + FailedCalls.formatSummary(file));
+        }
         cluster.runCommand("verify").requireSuccess();
         for (String counter : List.of(
                 HistoryChecker.LEADER_CHANGES,
