@@ -3,7 +3,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>io.tierlog</groupId>
   <artifactId>tierlog</artifactId>
-  <version>0.2.0</version>
+  <version>0.3.0</version>
   <packaging>pom</packaging>
   <name>Tierlog</name>
   <description>A partitioned, replicated log that speaks the Kafka protocol and tiers to an S3-compatible store.</description>

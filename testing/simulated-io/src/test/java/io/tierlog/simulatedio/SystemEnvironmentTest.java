@@ -77,10 +77,10 @@ class SystemEnvironmentTest extends EnvironmentContract {
     @CsvSource({
         "1, 1, 1,",
         "0x544C4E50, 1, 1,",
-        "0x544C4E50, 0x40005, 1,",
-        "0x544C4E50, 0x30003, -1,",
-        "0x544C4E50, 0x30003, 1, -1",
-        "0x544C4E50, 0x30003, 1, 0x8000001"
+        "0x544C4E50, 0x630064, 1,",
+        "0x544C4E50, 0x40004, -1,",
+        "0x544C4E50, 0x40004, 1, -1",
+        "0x544C4E50, 0x40004, 1, 0x8000001"
     })
     void closesConnectionOnInvalidHandshakeOrLength(int magic, int version, int serviceIndex, Integer length)
             throws IOException {

@@ -10,7 +10,7 @@ public record FeatureLevels(int minLevel, int maxLevel) {
     public static final int FIRST_LEVEL = 1;
 
     /** The levels at which this release can run. */
-    public static final FeatureLevels SUPPORTED = new FeatureLevels(3, 3);
+    public static final FeatureLevels SUPPORTED = new FeatureLevels(4, 4);
 
     /** Decodes the result of {@link #encode}. */
     public static FeatureLevels decode(int encoded) {

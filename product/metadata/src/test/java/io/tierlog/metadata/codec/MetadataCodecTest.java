@@ -47,10 +47,10 @@ class MetadataCodecTest {
 
     @Test
     void refusesAFeatureLevelOfALaterRelease() {
-        byte[] record = MetadataCodec.encodeValue(Map.of("FeatureLevelRaised", Map.of("featureLevel", 4)));
+        byte[] record = MetadataCodec.encodeValue(Map.of("FeatureLevelRaised", Map.of("featureLevel", 99)));
         assertThatIllegalArgumentException()
                 .isThrownBy(() -> MetadataCodec.decodeValue(record, MetadataRecord.class))
-                .withMessageContainingAll("featureLevel=4", "upgrade Tierlog");
+                .withMessageContainingAll("featureLevel=99", "upgrade Tierlog");
     }
 
     @Test

@@ -37,10 +37,10 @@ class MessageCodecTest {
 
     @Test
     void namesNewerVersion() {
-        frame[0] = 4;
+        frame[0] = 99;
         assertThatThrownBy(() -> BrokerMessage.CODEC.decodeFrame(Unpooled.wrappedBuffer(frame)))
                 .isInstanceOf(NewerVersionException.class)
-                .hasMessageContaining("version=4");
+                .hasMessageContaining("version=99");
     }
 
     private static void assertRefusal(byte[] bytes) {
