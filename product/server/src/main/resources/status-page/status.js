@@ -18,7 +18,21 @@ const HEALTH_BADGES = {
   OFFLINE: ['offline', 'critical'],
 };
 
-/** The brokers' counters and the high watermarks in the polls before the current one, oldest first. */
+/** The area and the description of each histogram, in the order of the table. The store's calls follow them. */
+const HISTOGRAM_TITLES = {
+  'client_produce_seconds': ['Produce', 'Whole request'],
+  'produce_stage_seconds{stage="append"}': ['Produce', 'Validation and append'],
+  'produce_stage_seconds{stage="replication"}': ['Produce', 'Replication'],
+  'produce_stage_seconds{stage="put_wait"}': ['Produce', 'Wait for a PUT'],
+  'produce_stage_seconds{stage="put"}': ['Produce', 'PUT'],
+  'produce_stage_seconds{stage="pacing"}': ['Produce', 'Pacing of the response'],
+  'wal_sync_seconds': ['Disk', 'WAL sync'],
+  'shard_run_queue_seconds': ['CPU', 'Run queue time of a shard, per second'],
+  'cpu_steal_seconds': ['CPU', 'Steal time of a CPU, per second'],
+};
+const STORE_CALL_PATTERN = /^store_call_seconds\{operation="(\w+)"}$/;
+
+/** The brokers' counters and histograms, and the high watermarks in the polls before the current one, oldest first. */
 const earlierSamples = [];
 let current = null;
 let pageIndex = 0;
@@ -35,6 +49,8 @@ function formatBytes(byteCount) {
   const exponent = Math.floor(Math.log2(Math.max(1, byteCount)) / 10);
   return `${(byteCount / 1024 ** exponent).toFixed(exponent === 0 ? 0 : 1)} ${BYTE_UNITS[exponent]}`;
 }
+
+const formatLatency = (latencyMs) => `${latencyMs.toFixed(latencyMs < 10 ? 1 : 0)} ms`;
 
 function formatDuration(durationMs) {
   const [unit, unitMs] = [['days', 86400000], ['h', 3600000], ['min', 60000]]
@@ -169,6 +185,59 @@ function createBrokerRow(broker) {
   return row;
 }
 
+/** Returns a quantile in milliseconds, interpolated within its bucket, and at most the highest bound. */
+function estimateQuantile(counts, quantile) {
+  let remainingCount = quantile * sumValues(counts, (count) => count);
+  let lowerMs = 0;
+  for (const [index, upperMs] of current.bucketBoundsMs.entries()) {
+    if (remainingCount <= counts[index]) {
+      return lowerMs + (upperMs - lowerMs) * remainingCount / counts[index];
+    }
+    remainingCount -= counts[index];
+    lowerMs = upperMs;
+  }
+  return lowerMs;
+}
+
+/** Returns each broker's bucket counts of one histogram since the oldest sample, or since its start if that is later. */
+function listRecentCounts(name) {
+  const [sample] = earlierSamples;
+  return Object.entries(current.histograms)
+    .filter(([brokerId, histograms]) => histograms[name] && (!sample || sample.histograms[brokerId]))
+    .map(([brokerId, histograms]) => {
+      const growth = histograms[name].map((count, index) => count - (sample?.histograms[brokerId][name]?.[index] ?? 0));
+      return {brokerId, counts: growth.some((count) => count < 0) ? histograms[name] : growth};
+    })
+    .filter(({counts}) => counts.some((count) => count > 0));
+}
+
+function createLatencyRow(titles, brokers) {
+  const counts = brokers[0].counts.map((_, index) => sumValues(brokers, (broker) => broker.counts[index]));
+  const [p50Ms, p99Ms] = [0.5, 0.99].map((quantile) => estimateQuantile(counts, quantile));
+  const [slowest] = brokers.map((broker) => ({...broker, p99Ms: estimateQuantile(broker.counts, 0.99)}))
+    .sort((first, second) => second.p99Ms - first.p99Ms);
+  const scaleLatency = (latencyMs) => Math.log(Math.max(1, latencyMs / current.bucketBoundsMs[0]));
+  return createElement('tr', '', ...titles.map((title) => createCell(title)),
+    ...[formatCount(sumValues(counts, (count) => count)), formatLatency(p50Ms), formatLatency(p99Ms)].map(createNumberCell),
+    createCell(createBar([['remote', scaleLatency(p50Ms)], ['both', scaleLatency(p99Ms) - scaleLatency(p50Ms)]],
+      scaleLatency(current.bucketBoundsMs.at(-1)))),
+    createNumberCell(`${formatLatency(slowest.p99Ms)} on broker ${slowest.brokerId}`));
+}
+
+function renderLatencies() {
+  const [sample] = earlierSamples;
+  getElement('latency-period').textContent =
+    sample ? `in the last ${formatDuration(current.timeMs - sample.timeMs)}` : 'since each broker started';
+  const storeCalls = [...new Set(Object.values(current.histograms).flatMap(Object.keys))].sort()
+    .map((name) => name.match(STORE_CALL_PATTERN))
+    .filter(Boolean)
+    .map(([name, operation]) => [name, ['Store', operation]]);
+  updateChildren('latencies', [...Object.entries(HISTOGRAM_TITLES), ...storeCalls]
+    .map(([name, titles]) => [titles, listRecentCounts(name)])
+    .filter(([, brokers]) => brokers.length > 0)
+    .map(([titles, brokers]) => createLatencyRow(titles, brokers)));
+}
+
 /** Returns the bar of a partition's offsets by tier. Without an answer from the leader, it shows only the remote ones. */
 function createTierBar(partition) {
   const {logStartOffset, leaderReplica} = partition;
@@ -246,7 +315,7 @@ async function fetchStatus() {
   if (current && status.timeMs !== current.timeMs) {
     const highWatermarks = new Map(listPartitions(current.cluster.topics)
       .map(({name, partition}) => [name, partition.leaderReplica?.highWatermark]));
-    earlierSamples.push({timeMs: current.timeMs, brokers: current.cluster.brokers, highWatermarks});
+    earlierSamples.push({timeMs: current.timeMs, brokers: current.cluster.brokers, histograms: current.histograms, highWatermarks});
     earlierSamples.splice(0, earlierSamples.length - RATE_SAMPLE_COUNT);
   }
   current = status;
@@ -271,6 +340,7 @@ async function refreshPage() {
       showHealth(...(current.cluster.healthy ? ['Healthy', 'good'] : ['Needs attention', 'critical']));
       renderSummary();
       updateChildren('brokers', current.cluster.brokers.map(createBrokerRow));
+      renderLatencies();
       updateChildren('groups', current.cluster.groupLags.slice(0, MAX_SUMMARY_ROW_COUNT).map(createGroupRow));
       renderPartitions();
     }

@@ -19,7 +19,12 @@ public final class Metrics {
     public record Metric(String name, String help, Type type, DoubleSupplier source) {}
 
     /** One named distribution of durations, in seconds; {@code labels} is in Prometheus form, or empty. */
-    public record HistogramMetric(String name, String labels, String help, Histogram histogram) {}
+    public record HistogramMetric(String name, String labels, String help, Histogram histogram) {
+        /** Returns the labels in braces, or nothing if there are none. */
+        public String formatLabels() {
+            return labels.isEmpty() ? "" : "{" + labels + "}";
+        }
+    }
 
     /** A metric whose series change; {@code source} returns the value for each list of {@link #formatLabel labels}. */
     public record Family(String name, String help, Type type, Supplier<Map<String, Double>> source) {}

@@ -19,6 +19,7 @@ import io.tierlog.runtime.http.HttpServer;
 import io.tierlog.runtime.security.NodeSecurity;
 import io.tierlog.runtime.system.DirectoryLock;
 import io.tierlog.runtime.system.HeapPages;
+import io.tierlog.runtime.system.SchedulerMonitor;
 import io.tierlog.runtime.system.SystemEnvironment;
 import io.tierlog.server.api.ShardMetadata;
 import io.tierlog.server.network.ListenerSecurity;
@@ -127,6 +128,10 @@ public final class BrokerProcess implements AutoCloseable {
         HeapPages.prefaultUnderLoad(firstShard.getEventLoop(), broker::isBusy);
         BrokerMonitor monitor =
                 BrokerMonitor.start(config.nodeId(), firstShard, environment.metrics(), broker.getTiering()::getStatus);
+        SchedulerMonitor.start(
+                http.getEventLoop(),
+                broker.getLogServices().stream().map(LogService::getEventLoop).toList(),
+                environment.metrics());
         ShardMetadata metadata = server.createMetadata(firstShard);
         StatusPage.addRoutes(
                 http,

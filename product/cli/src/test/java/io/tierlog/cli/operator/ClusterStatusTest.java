@@ -112,6 +112,7 @@ class ClusterStatusTest {
                         new PartitionId(TOPIC_ID, 0), true, 0, 90, 100, 3000, 1000, backlogAgeMs, 0, 8, 9)),
                 List.of(),
                 List.of(),
+                new TreeMap<>(),
                 new TreeMap<>());
     }
 
@@ -162,7 +163,15 @@ class ClusterStatusTest {
                 Map.of(
                         1,
                         new BrokerDescription(
-                                1, 20_000, 8000, tiering, List.of(), List.of(), List.of(), new TreeMap<>())),
+                                1,
+                                20_000,
+                                8000,
+                                tiering,
+                                List.of(),
+                                List.of(),
+                                List.of(),
+                                new TreeMap<>(),
+                                new TreeMap<>())),
                 Map.of());
 
         assertThat(status.problems().getLast().action()).contains("Do not erase", "damaged object");
@@ -192,6 +201,7 @@ class ClusterStatusTest {
                 List.of(replica),
                 List.of(),
                 List.of(),
+                new TreeMap<>(),
                 new TreeMap<>());
 
         assertThat(findDiskAdvice(List.of(), List.of(), leader)).contains("Do not erase", "damaged");

@@ -1,5 +1,6 @@
 package io.tierlog.objectstore.s3;
 
+import io.tierlog.common.Histogram;
 import io.tierlog.common.Metrics;
 import io.tierlog.common.io.Threads;
 import io.tierlog.objectstore.ObjectStoreException;
@@ -50,6 +51,7 @@ final class S3CallExecutor implements AutoCloseable {
     private static final int READ_PROBE_TIMEOUT_DIVISOR = 5;
 
     private final S3Config config;
+    private final Metrics metrics;
     private final @Nullable TlsTrustManagersProvider trustManagers;
     private final ExecutorService executor = Executors.newThreadPerTaskExecutor(
             Thread.ofVirtual().name("object-store").factory());
@@ -75,6 +77,7 @@ final class S3CallExecutor implements AutoCloseable {
 
     S3CallExecutor(S3Config config, Metrics metrics) {
         this.config = config;
+        this.metrics = metrics;
         this.uploadTimeouts = new TransferTimeouts(config);
         this.downloadTimeouts = new TransferTimeouts(config);
         this.trustManagers = S3Clients.loadTrustManagers(config.store().caFile());
@@ -164,10 +167,15 @@ final class S3CallExecutor implements AutoCloseable {
             ExecutorService threads, String operation, String key, Callable<T> task) {
         CompletableFuture<T> result = new CompletableFuture<>();
         requestCount.increment();
+        Histogram duration = metrics.createHistogram(
+                "store_call_seconds",
+                Metrics.formatLabel("operation", operation),
+                "Duration of object store calls, failed ones included.");
+        long startNanos = System.nanoTime();
         try {
             threads.execute(() -> {
                 try {
-                    result.complete(task.call());
+                    result.complete(measureCall(task, duration, startNanos));
                 } catch (Throwable failure) {
                     result.completeExceptionally(recordFailure(operation, key, failure));
                 }
@@ -176,6 +184,14 @@ final class S3CallExecutor implements AutoCloseable {
             result.completeExceptionally(recordFailure(operation, key, closed));
         }
         return result;
+    }
+
+    private static <T> T measureCall(Callable<T> task, Histogram duration, long startNanos) throws Exception {
+        try {
+            return task.call();
+        } finally {
+            duration.recordDuration(System.nanoTime() - startNanos);
+        }
     }
 
     CompletableFuture<Void> submitAction(String operation, String key, Duration timeout, Action action) {

@@ -42,7 +42,7 @@ final class PrometheusFormat {
     private void writeHistogram(Metrics.HistogramMetric metric) {
         startFamily(metric.name(), metric.help(), "histogram");
         long[] bucketCounts = metric.histogram().getBucketCounts();
-        String labels = metric.labels().isEmpty() ? "" : "{" + metric.labels() + "}";
+        String labels = metric.formatLabels();
         String bucketPrefix = metric.name() + "_bucket{" + (labels.isEmpty() ? "" : metric.labels() + ",") + "le=\"";
         long cumulativeCount = 0;
         for (int index = 0; index < bucketCounts.length; index++) {

@@ -13,6 +13,7 @@ import java.util.SortedMap;
  * @param tiering the upload backlog, the disk pressure and the last store error
  * @param unreachableBrokerIds the active brokers whose replication port does not answer this one
  * @param metrics the current value of every metric of the broker, by name; those of the object store among them
+ * @param histograms the count in each bucket of every histogram that is not empty, by name and labels
  */
 public record BrokerDescription(
         int brokerId,
@@ -22,4 +23,5 @@ public record BrokerDescription(
         List<ReplicaStatus> replicas,
         List<Integer> unreachableBrokerIds,
         List<GroupLag> groupLags,
-        SortedMap<String, Double> metrics) {}
+        SortedMap<String, Double> metrics,
+        SortedMap<String, List<Long>> histograms) {}

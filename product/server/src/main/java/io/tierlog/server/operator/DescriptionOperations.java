@@ -9,6 +9,7 @@ import io.tierlog.server.api.DiskUsage;
 import io.tierlog.server.api.ShardMetadata;
 import io.tierlog.server.lag.GroupLag;
 import io.tierlog.tiering.TieringStatus;
+import java.util.Arrays;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -69,7 +70,20 @@ public final class DescriptionOperations {
                     replicas,
                     unreachableBrokerIds.get(),
                     groupLags.get(),
-                    metrics);
+                    metrics,
+                    describeHistograms());
         });
+    }
+
+    private SortedMap<String, List<Long>> describeHistograms() {
+        SortedMap<String, List<Long>> histograms = new TreeMap<>();
+        for (Metrics.HistogramMetric metric : registry.getHistograms()) {
+            List<Long> counts =
+                    Arrays.stream(metric.histogram().getBucketCounts()).boxed().toList();
+            if (counts.stream().anyMatch(count -> count > 0)) {
+                histograms.put(metric.name() + metric.formatLabels(), counts);
+            }
+        }
+        return histograms;
     }
 }

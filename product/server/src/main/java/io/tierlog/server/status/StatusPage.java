@@ -3,6 +3,7 @@ package io.tierlog.server.status;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.netty.handler.codec.http.HttpResponseStatus;
+import io.tierlog.common.Histogram;
 import io.tierlog.common.io.Clock;
 import io.tierlog.common.io.EventLoop;
 import io.tierlog.common.io.Futures;
@@ -19,9 +20,11 @@ import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** The read-only status page of a broker: static files, and the document that they poll. Owned by the HTTP event loop. */
@@ -29,8 +32,21 @@ public final class StatusPage {
     /** Viewers share one document for this long, so the cluster's work does not grow with their number. */
     private static final Duration DOCUMENT_LIFETIME = Duration.ofSeconds(1);
 
-    /** The content of {@code /status.json}; {@code cluster} is the document of {@code status --json}. */
-    record Document(long timeMs, int brokerId, ClusterStatus cluster) {}
+    /**
+     * The content of {@code /status.json}.
+     *
+     * @param cluster the document of {@code status --json}
+     * @param histograms each broker's {@link BrokerDescription#histograms}, by broker id
+     */
+    record Document(
+            long timeMs,
+            int brokerId,
+            ClusterStatus cluster,
+            List<Double> bucketBoundsMs,
+            Map<Integer, Map<String, List<Long>>> histograms) {}
+
+    private static final List<Double> BUCKET_BOUNDS_MS =
+            Histogram.UPPER_BOUNDS.stream().map(bound -> bound.toNanos() / 1e6).toList();
 
     private final ObjectMapper mapper = new ObjectMapper();
     private final EventLoop loop;
@@ -110,7 +126,11 @@ public final class StatusPage {
                 .thenApply(_ -> encodeDocument(new Document(
                         timeMs,
                         metadata.getBrokerId(),
-                        ClusterStatus.joinDescriptions(snapshot.description(), descriptions, Map.of()))));
+                        ClusterStatus.joinDescriptions(snapshot.description(), descriptions, Map.of()),
+                        BUCKET_BOUNDS_MS,
+                        descriptions.values().stream()
+                                .collect(Collectors.toMap(
+                                        BrokerDescription::brokerId, BrokerDescription::histograms)))));
     }
 
     private HttpContent encodeDocument(Document content) {

@@ -51,7 +51,8 @@ class OperatorProtocolTest {
                 List.of(new ReplicaStatus(partitionId, true, 1, 2, 3, 4, 5, 6, 7, 8, 9)),
                 List.of(3),
                 List.of(new GroupLag("billing", "events", 8, 9)),
-                new TreeMap<>(Map.of("count", 2.0)));
+                new TreeMap<>(Map.of("count", 2.0)),
+                new TreeMap<>(Map.of("call_seconds", List.of(0L, 3L))));
         OperatorRequest.DescribeBroker request = new OperatorRequest.DescribeBroker();
         assertThat(OperatorProtocol.decodeResponse(request, ByteBuffer.wrap(OperatorProtocol.encodeResult(expected))))
                 .isEqualTo(expected);

@@ -62,6 +62,12 @@ class StatusPageTest {
             return browser.getTexts("#totals dd").getFirst().matches("[1-9][\\d.]* [KM]iB/s");
         });
 
+        Conditions.waitUntil("the page shows the latencies of the write path", () -> {
+            clients.produceValues(PARTITION, Monitoring.createValues(100));
+            return browser.getTexts("#latencies td:nth-child(2)").containsAll(List.of("WAL sync", "PutObject"));
+        });
+        assertThat(browser.getTexts("#latencies td:nth-child(5)")).allMatch(text -> text.matches("[\\d.]+ ms"));
+
         browser.waitForText("#topics tr", "positions\t3,000\t0");
         browser.clickElement("#sort-by-rate");
         Conditions.waitUntil("the busiest partition is first", () -> {
