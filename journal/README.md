@@ -5,6 +5,7 @@ Each file records one design decision or measurement: the problem, every option 
 
 ## Writes and local storage
 
+- [reads-above-the-stored-end](reads-above-the-stored-end.md): `read_uncommitted` does not wait for the bucket, and a crash of all replicas skips a margin of offsets.
 - [wal-layout](wal-layout.md): One ring per shard is both the tail cache and the buffer of a WAL that its partitions share.
 - [disk-bandwidth](disk-bandwidth.md): Large batches skip the WAL, and segment files are reused. **Partly superseded** by compressed-segments.
 - [compressed-segments](compressed-segments.md): Segment files are compressed blocks, which the leader makes and its followers store.

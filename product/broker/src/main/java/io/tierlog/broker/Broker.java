@@ -246,7 +246,7 @@ public final class Broker {
                         .map(shard -> shard.callOnShard(() -> LeadershipHandover.resignInBatches(
                                 shard.getLoop(),
                                 metadataClient,
-                                shard.getReplicas().stream()
+                                () -> shard.getReplicas().stream()
                                         .map(Replica::getServedPartition)
                                         .toList(),
                                 partitionId -> shard.getReplica(partitionId).requireWriter(-1))))

@@ -6,6 +6,7 @@ import io.tierlog.broker.partition.ServedPartition;
 import io.tierlog.broker.partition.TieredPartition;
 import io.tierlog.broker.transaction.TransactionRouter;
 import io.tierlog.broker.write.AppendQueue;
+import io.tierlog.broker.write.PartitionDurability;
 import io.tierlog.broker.write.PartitionWriter;
 import io.tierlog.common.io.Clock;
 import io.tierlog.common.io.EventLoop;
@@ -21,6 +22,7 @@ import io.tierlog.storage.LocalLog;
 import io.tierlog.storage.LocalSegment;
 import io.tierlog.tiering.PartitionTiering;
 import io.tierlog.tiering.tail.CommitAge;
+import io.tierlog.tiering.tail.TailCursor;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
@@ -71,7 +73,7 @@ final class Replica implements PartitionReplication.Listener {
                 log.getPartitionId(),
                 topic,
                 partition.state(),
-                createReadablePartition(topic, partition),
+                createReadablePartition(partition),
                 replication::isFollowing);
     }
 
@@ -110,14 +112,20 @@ final class Replica implements PartitionReplication.Listener {
         return Objects.requireNonNull(writer);
     }
 
+    /** See {@link PartitionDurability#awaitLatestOffset}. A read-only leader serves only what the bucket has. */
+    CompletableFuture<Void> awaitLatestOffset(boolean readCommitted, int timeoutMs) {
+        return writer == null
+                ? CompletableFuture.allOf()
+                : writer.getDurability().awaitLatestOffset(readCommitted, timeoutMs);
+    }
+
     @SuppressWarnings("ReferenceEquality") // Unchanged parts of an image keep their identity.
     void updateMetadata(Topic topic, Partition partition) {
         boolean visibleToReaders = partition.state() != served.getState()
                 || topic.isDeleted()
-                || served.getTopic().config().remoteAckEnabled()
                 || partition.remoteLog().logStartOffset()
                         != served.getRemoteLog().logStartOffset();
-        served.setMetadata(topic, partition.state(), createReadablePartition(topic, partition));
+        served.setMetadata(topic, partition.state(), createReadablePartition(partition));
         tiering.updateMetadata(topic, partition.remoteLog());
         replication.updateMetadata(topic, partition);
         if (writer != null) {
@@ -135,7 +143,7 @@ final class Replica implements PartitionReplication.Listener {
         if (isolated != served.isIsolated()) {
             served.setIsolated(isolated);
             if (writer != null && isolated) {
-                writer.failWaitingAppends();
+                writer.getDurability().failWaiters();
             }
             served.notifyMetadataListeners();
             served.notifyWatchers();
@@ -179,27 +187,11 @@ final class Replica implements PartitionReplication.Listener {
 
     @Override
     public void onLeadershipStarted(PartitionLeader leader) {
+        TailCursor cursor = tail.getUploads()
+                .openCursor(log, leader.getLeaderEpoch(), served.getRemoteLog(), commitAge, tiering::closeSegmentBelow);
+        PartitionDurability durability = new PartitionDurability(served, log, leader, cursor, appendQueue);
         writer = new PartitionWriter(
-                clock,
-                loop,
-                served,
-                log,
-                tiering,
-                leader,
-                transactionRouter,
-                appendQueue,
-                tail.getUploads()
-                        .openCursor(
-                                log,
-                                leader.getLeaderEpoch(),
-                                served.getRemoteLog(),
-                                commitAge,
-                                tiering::closeSegmentBelow,
-                                () -> {
-                                    leader.offerWatermarks();
-                                    served.notifyWatchers();
-                                    served.notifyMetadataListeners();
-                                }));
+                clock, loop, served, log, tiering, leader, transactionRouter, appendQueue, durability);
         served.setLeadership(leader);
         tiering.startLeading(leader.getLeaderEpoch());
     }
@@ -230,7 +222,7 @@ final class Replica implements PartitionReplication.Listener {
         commitAge.recordCommit();
         if (writer != null) {
             tiering.onEpochMarkerCommitted();
-            writer.acknowledgeCommitted();
+            writer.onCommitted();
         }
         served.notifyWatchers();
         tiering.onLogChanged();
@@ -238,7 +230,7 @@ final class Replica implements PartitionReplication.Listener {
 
     @Override
     public void onLeaderSynced() {
-        Objects.requireNonNull(writer).acknowledgeSynced();
+        Objects.requireNonNull(writer).getDurability().onSynced();
     }
 
     @Override
@@ -261,10 +253,9 @@ final class Replica implements PartitionReplication.Listener {
         return tail.replayTail(image, log, endOffset, diskFullListener);
     }
 
-    private ReadablePartition createReadablePartition(Topic topic, Partition partition) {
+    private ReadablePartition createReadablePartition(Partition partition) {
         return partition.state().readOnly() && partition.state().leaderId() == brokerId
                 ? new RemoteOnlyPartition(tiering, partition.remoteLog())
-                : new TieredPartition(
-                        log, tiering, partition.remoteLog(), topic.config().remoteAckEnabled());
+                : new TieredPartition(log, tiering, partition.remoteLog());
     }
 }

@@ -13,6 +13,7 @@ import io.tierlog.broker.routing.ShardLink;
 import io.tierlog.broker.write.AppendCallback;
 import io.tierlog.broker.write.AppendOperation;
 import io.tierlog.broker.write.AppendQueue;
+import io.tierlog.broker.write.StageSampler;
 import io.tierlog.broker.write.ValidationLane;
 import io.tierlog.broker.write.ValidationScheduler;
 import io.tierlog.common.LogPosition;
@@ -58,6 +59,7 @@ final class RoutingLogService implements LogService {
     private final List<ShardLink<AppendQueue>> appendLinks;
     private final List<ShardLink<ShardReads>> readLinks;
     private final ValidationScheduler validation;
+    private final StageSampler stageSampler;
     private final EventLoop loop;
     private final List<Consumer<MetadataImage>> imageListeners = new CopyOnWriteArrayList<>();
     private @Nullable MetadataImage image;
@@ -70,6 +72,7 @@ final class RoutingLogService implements LogService {
             List<Shard> shards,
             List<ValidationLane> validationLanes) {
         this.validation = new ValidationScheduler(loop, environment.clock(), validationLanes, environment.metrics());
+        this.stageSampler = new StageSampler(environment.clock(), environment.metrics());
         this.environment = environment;
         this.controller = controller;
         this.loop = loop;
@@ -124,7 +127,7 @@ final class RoutingLogService implements LogService {
             return CompletableFuture.completedFuture(null);
         }
         return validation.validateBatch(
-                new AppendOperation(
+                stageSampler.sampleArrival(new AppendOperation(
                         appendLinks.get(partitionId.getShardIndex(appendLinks.size())),
                         partitionId,
                         leaderEpoch,
@@ -133,7 +136,7 @@ final class RoutingLogService implements LogService {
                         topic.config().useLogAppendTime(),
                         timeoutMs,
                         transaction,
-                        callback),
+                        callback)),
                 topic.config());
     }
 
@@ -181,7 +184,13 @@ final class RoutingLogService implements LogService {
                 partitionId,
                 leaderEpoch,
                 timeoutMs,
-                (LeaderRequest<ListedOffset> request) -> OffsetQueries.listOffset(request, timestamp, readCommitted));
+                (LeaderRequest<ListedOffset> request) -> OffsetQueries.listOffset(
+                        request,
+                        timestamp,
+                        readCommitted,
+                        () -> getOwner(partitionId)
+                                .getReplica(partitionId)
+                                .awaitLatestOffset(readCommitted, timeoutMs)));
     }
 
     @Override

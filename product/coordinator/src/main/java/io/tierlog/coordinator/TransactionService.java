@@ -110,7 +110,7 @@ public final class TransactionService {
                             result::completeExceptionally)) {
                 OffsetCommitResponseData response = groups.offsets()
                         .commitOffsets(request, new CommitSender(write.transactionalId(), producer, connectionNanos));
-                Futures.forwardOutcome(groups.log().awaitWitness().thenApply(_ -> response), result);
+                Futures.forwardOutcome(groups.log().awaitRecordedCommit().thenApply(_ -> response), result);
             }
         } catch (RequestException refusal) {
             result.completeExceptionally(refusal);

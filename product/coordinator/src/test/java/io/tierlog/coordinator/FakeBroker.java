@@ -14,6 +14,7 @@ import io.tierlog.coordinator.state.CommitSender;
 import io.tierlog.metadata.MetadataImage;
 import io.tierlog.metadata.Partition;
 import io.tierlog.metadata.PartitionState;
+import io.tierlog.metadata.ReadAhead;
 import io.tierlog.metadata.RemoteLog;
 import io.tierlog.metadata.TailStreams;
 import io.tierlog.metadata.Topic;
@@ -400,7 +401,8 @@ final class FakeBroker implements CoordinatorHost {
                 -1,
                 0,
                 List.of(),
-                null);
+                null,
+                ReadAhead.INITIAL);
     }
 
     private void storeTopic(String name, List<Partition> partitions) {
@@ -459,7 +461,7 @@ final class FakeBroker implements CoordinatorHost {
     }
 
     @Override
-    public CompletableFuture<?> awaitWitness(Leadership leadership) {
+    public CompletableFuture<?> awaitRecordedCommit(Leadership leadership) {
         return awaitUpload(leadership);
     }
 

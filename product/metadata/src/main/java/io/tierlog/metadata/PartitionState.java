@@ -1,8 +1,10 @@
 package io.tierlog.metadata;
 
+import io.tierlog.common.LogPosition;
 import io.tierlog.common.OffsetRange;
 import io.tierlog.common.format.AddedField;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,6 +27,7 @@ import org.jspecify.annotations.Nullable;
  * @param suspendedDirectories directories that were eligible until their broker started with another one, or with an old
  *     copy. Nothing has been committed since, so a broker that starts with one of them is eligible again
  * @param recovery set while {@code partition recover} uploads the longest surviving log; no writable leader is elected then
+ * @param readAhead read it with {@link #getReadAhead}
  */
 public record PartitionState(
         List<Integer> replicas,
@@ -42,7 +45,8 @@ public record PartitionState(
         int resetEpoch,
         int restoreReportCount,
         @AddedField List<ReplicaDirectory> suspendedDirectories,
-        @AddedField @Nullable TailRecovery recovery) {
+        @AddedField @Nullable TailRecovery recovery,
+        @AddedField @Nullable ReadAhead readAhead) {
     public static final int NO_LEADER = -1;
 
     /** The number of low bits of a leader epoch that count elections; the bits above them hold the generation. */
@@ -50,6 +54,22 @@ public record PartitionState(
 
     /** A leader assigns offsets only below {@code remoteEndOffset} plus this distance; recovery resumes there. */
     public static final long OFFSET_CEILING_DISTANCE = 1L << 40;
+
+    /** Data before feature level 4 lacks {@code readAhead}. Its leaders served no record before the bucket or the metadata had its offset. */
+    public PartitionState {
+        if (readAhead == null) {
+            readAhead = new ReadAhead(new LogPosition(leaderEpoch, Long.MAX_VALUE), 0);
+        }
+    }
+
+    public ReadAhead getReadAhead() {
+        return Objects.requireNonNull(readAhead);
+    }
+
+    /** Returns {@link ReadAhead#skipTarget}. */
+    public long getSkipTarget() {
+        return getReadAhead().skipTarget();
+    }
 
     /** Returns whether a leader exists that accepts writes and followers. */
     public boolean hasWritableLeader() {

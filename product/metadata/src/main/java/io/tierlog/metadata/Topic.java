@@ -225,4 +225,9 @@ public record Topic(
     public List<SettingDescription> describeSettings() {
         return config.describeSettings(getReplicationFactor());
     }
+
+    /** Returns whether the bucket limits what consumers may read; see {@link ReadAhead}. Coordinators read every committed record. */
+    public boolean readsAheadOfBucket() {
+        return config.remoteAckEnabled() && !getPolicy().internal();
+    }
 }

@@ -15,6 +15,7 @@ import io.tierlog.replication.protocol.RangeReader;
 import io.tierlog.storage.DiskBudget;
 import io.tierlog.storage.LocalLog;
 import io.tierlog.storage.LocalSegment;
+import io.tierlog.storage.LogStore;
 import io.tierlog.storage.SharedBlock;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -55,6 +56,10 @@ public final class PartitionReplication implements LocalLog.Listener, PartitionF
         CompletableFuture<Long> replayTail(MetadataImage image, long endOffset, Runnable diskFullListener);
     }
 
+    /** The WAL space for an epoch marker and the empty batch of a skip. */
+    private static final int SKIP_RESERVE_BYTES = 1024;
+
+    private final LogStore logStore;
     private final ClusterView cluster;
     private final DiskBudget diskBudget;
     private final ShardLeaders leaders;
@@ -79,6 +84,7 @@ public final class PartitionReplication implements LocalLog.Listener, PartitionF
             Topic topic,
             Partition partition,
             Listener listener) {
+        this.logStore = shard.logStore();
         this.cluster = shard.cluster();
         this.diskBudget = shard.diskBudget();
         this.leaders = shard.leaders();
@@ -175,6 +181,10 @@ public final class PartitionReplication implements LocalLog.Listener, PartitionF
         recovery.onSegmentDamaged(segment);
     }
 
+    Topic getTopic() {
+        return topic;
+    }
+
     Partition getPartition() {
         return partition;
     }
@@ -258,6 +268,10 @@ public final class PartitionReplication implements LocalLog.Listener, PartitionF
     }
 
     void startLeader() {
+        if (log.getEndOffset() < getState().getSkipTarget() && !logStore.hasAppendCapacity(SKIP_RESERVE_BYTES)) {
+            roles.scheduleRetry();
+            return;
+        }
         PartitionLeader newLeader = leaders.createLeader(log, topic, partition, listener::onCommitted);
         roles.setRole(new Role.Leader(newLeader));
         newLeader.startEpoch();

@@ -154,6 +154,10 @@ final class ReplicaRecovery {
     void truncateLog(LogPosition position) {
         int leaderEpoch = getState().leaderEpoch();
         roles.stopRole();
+        if (position.endOffset() < log.getHighWatermark()) {
+            replaceCommittedRecords(position.endOffset(), leaderEpoch);
+            return;
+        }
         roles.awaitLogChange(log.truncate(position), replica::startRole, failure -> {
             if (failure instanceof IOException) {
                 replaceTruncatedSegment(position.endOffset(), leaderEpoch);
@@ -167,6 +171,24 @@ final class ReplicaRecovery {
         });
     }
 
+    /**
+     * Handles a leader that lacks the committed records from {@code offset} on, because it was elected among old disks. With
+     * {@code remote.ack.enable} it has every record of the bucket, so none of them was acknowledged with {@code acks=all}.
+     */
+    private void replaceCommittedRecords(long offset, int leaderEpoch) {
+        if (!replica.getTopic().readsAheadOfBucket()) {
+            LOG.error(
+                    "Keeping the log of partition={}: the leader (leaderEpoch={}) lacks the committed offsets [{}, {})",
+                    log.getPartitionId(),
+                    leaderEpoch,
+                    offset,
+                    log.getHighWatermark());
+            roles.restartRoleLater();
+        } else if (retainIrreplaceableSegments(offset)) {
+            discardSegments(offset, leaderEpoch);
+        }
+    }
+
     /** The replica follows, and serves its intact batches to repairs, until the leader has an intact copy. */
     private CompletableFuture<?> replaceOpenSegment(LocalSegment segment) {
         if (!replica.isFollowing()) {
@@ -176,7 +198,7 @@ final class ReplicaRecovery {
         return verifyLeaderCopy(segment, segment.getEndOffset()).thenRun(() -> {
             if (roles.getRole().equals(followerRole) && !segment.isClosed()) {
                 roles.stopRole();
-                discardDamagedSegment(segment.getStartOffset(), getState().leaderEpoch());
+                discardSegments(segment.getStartOffset(), getState().leaderEpoch());
             }
         });
     }
@@ -189,7 +211,7 @@ final class ReplicaRecovery {
         } else {
             roles.awaitLogChange(
                     verifyLeaderCopy(segment, endOffset),
-                    () -> discardDamagedSegment(endOffset - 1, leaderEpoch),
+                    () -> discardSegments(endOffset - 1, leaderEpoch),
                     _ -> roles.restartRoleLater());
         }
     }
@@ -205,17 +227,17 @@ final class ReplicaRecovery {
     }
 
     /**
-     * Makes a follower copy a damaged segment again that cannot be repaired, because it is open or must be truncated. It may hold
-     * committed records, so the replica must first leave the ISR and the eligible replicas.
+     * Makes a follower copy the segment with {@code offset} and all later ones again. They may hold committed records, so the replica
+     * must first leave the ISR and the eligible replicas.
      */
-    private void discardDamagedSegment(long offset, int leaderEpoch) {
+    private void discardSegments(long offset, int leaderEpoch) {
         LocalSegment segment = log.findSegment(offset);
         if (segment == null) {
             replica.startRole();
             return;
         }
         LOG.warn(
-                "Discarding partition={} from offset={} on, to copy a damaged segment from the leader",
+                "Discarding partition={} from offset={} on, to copy it from the leader again",
                 log.getPartitionId(),
                 segment.getStartOffset());
         LogPosition segmentStart = new LogPosition(segment.getEpoch(), segment.getStartOffset());
@@ -231,7 +253,7 @@ final class ReplicaRecovery {
                 },
                 failure -> {
                     LOG.warn(
-                            "Cannot withdraw the damaged replica of partition={}; retrying: {}",
+                            "Cannot withdraw the replica of partition={}; retrying: {}",
                             log.getPartitionId(),
                             failure.toString());
                     roles.restartRoleLater();

@@ -10,12 +10,14 @@ import io.tierlog.replication.protocol.ClusterView;
 import io.tierlog.replication.protocol.RangeReader;
 import io.tierlog.replication.repair.PeerReads;
 import io.tierlog.storage.DiskBudget;
+import io.tierlog.storage.LogStore;
 import io.tierlog.storage.RetainedCopies;
 
 /** The components that the replicas of one shard share. */
 record ShardContext(
         NodeEnvironment environment,
         EventLoop loop,
+        LogStore logStore,
         ClusterView cluster,
         ControllerClient controller,
         DiskBudget diskBudget,

@@ -89,6 +89,7 @@ public final class ShardReplication {
         this.context = new ShardContext(
                 environment,
                 loop,
+                logStore,
                 cluster,
                 controller,
                 diskBudget,

@@ -64,13 +64,16 @@ public interface LocalLog {
     void advanceHighWatermark(long offset);
 
     /**
-     * Returns an offset up to which the bucket or the metadata log shows the records to be committed, so that a rollback of every disk
-     * below it is noticed. It may exceed the end offset. It is not stored, and is kept up only for {@code remote.ack.enable}.
+     * Returns the exclusive end of the records that {@code read_uncommitted} consumers may read: a batch boundary, at most the high
+     * watermark. Leaders compute it. It is not stored, and only a truncation or a reset lowers it.
      */
-    long getWitnessedEndOffset();
+    long getVisibleEndOffset();
 
-    /** Raises {@link #getWitnessedEndOffset}. A lower value has no effect. */
-    void advanceWitnessedEndOffset(long offset);
+    /** Like {@link #getVisibleEndOffset}, for {@code read_committed} consumers. */
+    long getStableEndOffset();
+
+    /** Raises the visible and the stable end offset, at most to the high watermark, and returns whether one has risen. */
+    boolean advanceReadLimits(long visibleEndOffset, long stableEndOffset);
 
     /** Appends the epoch marker of an epoch above the last one, and closes the open segment. */
     void appendEpochMarker(int epoch);

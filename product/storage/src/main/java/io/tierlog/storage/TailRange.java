@@ -9,6 +9,9 @@ public interface TailRange {
     /** Returns the exclusive end offset of the last batch. */
     long getEndOffset();
 
+    /** Returns whether the first batch has no records, as that of a skip. */
+    boolean startsWithEmptyBatch();
+
     /** Appends the batches to {@code destination}. */
     void copyTo(ByteBuf destination);
 }

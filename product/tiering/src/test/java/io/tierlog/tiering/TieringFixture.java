@@ -110,6 +110,7 @@ final class TieringFixture {
                     1,
                     controller.image.getBroker(1).brokerEpoch(),
                     log.getSyncedPosition(),
+                    log.getEpochs(),
                     log.getEndOffset(),
                     log.getEndOffset(),
                     false));

@@ -12,6 +12,7 @@ import io.tierlog.metadata.MetadataPosition;
 import io.tierlog.metadata.PageReference;
 import io.tierlog.metadata.Partition;
 import io.tierlog.metadata.PartitionState;
+import io.tierlog.metadata.ReadAhead;
 import io.tierlog.metadata.RemoteLog;
 import io.tierlog.metadata.RemoteLogComponents;
 import io.tierlog.metadata.RemoteSegment;
@@ -173,7 +174,8 @@ final class SyntheticCatalog {
                 LogPosition.NO_EPOCH,
                 /* restoreReportCount= */ 0,
                 List.of(),
-                null);
+                null,
+                ReadAhead.INITIAL);
     }
 
     private RemoteLog writeChain(PartitionId partitionId) {

@@ -88,7 +88,7 @@ public final class LeaderRequest<T> {
         awaitFuture(controller.sendRequest(request), ignored -> nextStep.run());
     }
 
-    /** Continues with {@code nextStep} when {@code condition}, which depends only on the metadata and the witnessed offset, holds. */
+    /** Continues with {@code nextStep} when {@code condition}, which depends only on the metadata, holds. */
     void awaitMetadata(BooleanSupplier condition, Runnable nextStep) {
         metadataCheck = () -> {
             if (condition.getAsBoolean()) {

@@ -11,6 +11,8 @@ import io.tierlog.metadata.rpc.ControllerRequest;
 import io.tierlog.replication.leader.Leadership;
 import io.tierlog.storage.TimestampMatch;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.ListOffsetsRequest;
 
@@ -20,22 +22,38 @@ public final class OffsetQueries {
 
     private OffsetQueries() {}
 
-    public static void listOffset(LeaderRequest<ListedOffset> request, long timestamp, boolean readCommitted) {
-        Leadership leadership = request.getPartition().getLeadership();
-        if (leadership != null && leadership.hasMinimumIsr()) {
-            request.awaitConfirmation(() -> answerQuery(request, timestamp, readCommitted, true));
-            return;
+    /** {@code latestOffsetWait} completes once the read limit may be reported as the latest offset. */
+    public static void listOffset(
+            LeaderRequest<ListedOffset> request,
+            long timestamp,
+            boolean readCommitted,
+            Supplier<CompletableFuture<Void>> latestOffsetWait) {
+        ServedPartition partition = request.getPartition();
+        Leadership leadership = partition.getLeadership();
+        boolean hasMinimumIsr = leadership != null && leadership.hasMinimumIsr();
+        boolean isCommitProven = hasMinimumIsr || hasLatestHighWatermark(partition);
+        boolean needsEnd =
+                timestamp == ListOffsetsRequest.LATEST_TIMESTAMP || timestamp == ListOffsetsRequest.MAX_TIMESTAMP;
+        if (needsEnd && !isCommitProven) {
+            throw createUnprovenException(partition);
         }
-        boolean highWatermarkProven = hasLatestHighWatermark(request.getPartition());
-        if (!highWatermarkProven
-                && (timestamp == ListOffsetsRequest.LATEST_TIMESTAMP
-                        || timestamp == ListOffsetsRequest.MAX_TIMESTAMP)) {
-            throw createUnprovenException(request.getPartition());
+        // A search by time needs the end only to prove that no record matches.
+        Runnable answer = isCommitProven && (needsEnd || timestamp >= 0)
+                ? () -> request.awaitFuture(
+                        latestOffsetWait.get().handle((_, failure) -> failure == null), isEndProven -> {
+                            if (needsEnd && !isEndProven) {
+                                throw createUnprovenException(partition);
+                            }
+                            answerQuery(request, timestamp, readCommitted, isEndProven);
+                        })
+                : () -> answerQuery(request, timestamp, readCommitted, false);
+        if (hasMinimumIsr) {
+            request.awaitConfirmation(answer);
+        } else {
+            // The request fails if the barrier's image has another epoch, so no successor has committed before the
+            // call.
+            request.awaitController(new ControllerRequest.ReadBarrier(), answer);
         }
-        // The request fails if the barrier's image has another epoch, so no successor has committed before the call.
-        request.awaitController(
-                new ControllerRequest.ReadBarrier(),
-                () -> answerQuery(request, timestamp, readCommitted, highWatermarkProven));
     }
 
     /** Answers with the first offset, visible or hidden, at or after {@code timestamp}, or else with {@code latestOffset}. */
@@ -77,6 +95,7 @@ public final class OffsetQueries {
         Leadership leadership = partition.getLeadership();
         ReadablePartition records = partition.getRecords();
         return leadership != null
+                && records.getHighWatermark() >= partition.getState().getSkipTarget()
                 && (leadership.isEpochMarkerCommitted()
                         || partition.getState().fullyUploaded()
                         || records.getHighWatermark()
@@ -84,7 +103,7 @@ public final class OffsetQueries {
     }
 
     private static void answerQuery(
-            LeaderRequest<ListedOffset> request, long timestamp, boolean readCommitted, boolean highWatermarkProven) {
+            LeaderRequest<ListedOffset> request, long timestamp, boolean readCommitted, boolean isEndProven) {
         ServedPartition partition = request.getPartition();
         ReadablePartition records = partition.getRecords();
         RemoteLog remoteLog = records.getRemoteLog();
@@ -94,14 +113,8 @@ public final class OffsetQueries {
         if (timestamp == ListOffsetsRequest.LATEST_TIMESTAMP) {
             // Before an undelete, the answer was at least the log start offset.
             long minOffset = Math.min(remoteLog.undeletedEndOffset(), records.getEndOffset());
-            // The last stable offset also depends on the markers above it.
-            completeWhenFetchable(
-                    request,
-                    records.getReadLimitOffset(false),
-                    new ListedOffset(
-                            Math.max(limitOffset, minOffset),
-                            -1,
-                            partition.getState().leaderEpoch()));
+            request.completeRequest(new ListedOffset(
+                    Math.max(limitOffset, minOffset), -1, partition.getState().leaderEpoch()));
         } else if (timestamp == ListOffsetsRequest.EARLIEST_TIMESTAMP) {
             request.completeRequest(describeOffset(partition, earliestOffset));
         } else if (timestamp == ListOffsetsRequest.EARLIEST_LOCAL_TIMESTAMP) {
@@ -119,25 +132,14 @@ public final class OffsetQueries {
                             : records.findTimestamp(timestamp, remoteLog.logStartOffset()),
                     anyMatch -> {
                         Optional<TimestampMatch> match = anyMatch.filter(found -> found.offset() < limitOffset);
-                        if (match.isEmpty() && !highWatermarkProven) {
+                        if (match.isEmpty() && !isEndProven) {
                             throw createUnprovenException(partition);
                         }
-                        completeWhenFetchable(
-                                request,
-                                match.map(found -> found.offset() + 1).orElse(0L),
-                                match.map(found -> new ListedOffset(
-                                                found.offset(), found.timestamp(), found.leaderEpoch()))
-                                        .orElse(NO_OFFSET));
+                        request.completeRequest(match.map(found ->
+                                        new ListedOffset(found.offset(), found.timestamp(), found.leaderEpoch()))
+                                .orElse(NO_OFFSET));
                     });
         }
-    }
-
-    /** An answer becomes a consumer's position, so like a fetch it must not cover offsets that old disks could use again. */
-    private static void completeWhenFetchable(
-            LeaderRequest<ListedOffset> request, long endOffset, ListedOffset answer) {
-        request.awaitMetadata(
-                () -> request.getPartition().getRecords().getFetchLimitOffset(false) >= endOffset,
-                () -> request.completeRequest(answer));
     }
 
     private static ListedOffset describeOffset(ServedPartition partition, long offset) {
@@ -148,8 +150,13 @@ public final class OffsetQueries {
         PartitionState state = partition.getState();
         return new RequestException(
                 Errors.OFFSET_NOT_AVAILABLE,
-                "The end of %s is unknown: an earlier leader may have committed above highWatermark=%d, and isr=%s is smaller than min.insync.replicas=%d"
+                "The end of %s is unknown: an earlier leader may have served records above offset=%d, %s"
                         .formatted(
-                                partition, partition.getRecords().getHighWatermark(), state.isr(), state.minIsrSize()));
+                                partition,
+                                partition.getRecords().getReadLimitOffset(false),
+                                state.isr().size() < state.minIsrSize()
+                                        ? "and isr=%s is smaller than min.insync.replicas=%d"
+                                                .formatted(state.isr(), state.minIsrSize())
+                                        : "which the object store lacks"));
     }
 }

@@ -17,14 +17,10 @@ import io.tierlog.common.transaction.AbortedTransaction;
 import io.tierlog.metadata.BrokerRegistration;
 import io.tierlog.replication.leader.Leadership;
 import io.tierlog.storage.TailRange;
-import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.apache.kafka.common.protocol.Errors;
-import org.apache.kafka.common.record.TimestampType;
-import org.apache.kafka.common.record.internal.DefaultRecordBatch;
-import org.apache.kafka.common.record.internal.RecordBatch;
 import org.jspecify.annotations.Nullable;
 
 /** One partition of a read session: it decides what a fetch returns for it. Owned by the partition's shard. */
@@ -178,7 +174,7 @@ final class PartitionFetcher implements ServedPartition.Watcher, OffsetReader {
             }
         }
         long offset = current.getRemoteLog().skipGaps(position.fetchOffset());
-        long limitOffset = current.getRecords().getFetchLimitOffset(options.readCommitted());
+        long limitOffset = current.getRecords().getReadLimitOffset(options.readCommitted());
         if (offset >= limitOffset) {
             // The committed records stay readable, but only another leader can have later ones.
             current.checkNotIsolated();
@@ -211,21 +207,7 @@ final class PartitionFetcher implements ServedPartition.Watcher, OffsetReader {
      * is inside the gap would not reach the end offset before the next write. Compaction leaves such batches in Kafka.
      */
     private static ByteBuf createGapEndBatch(long gapEndOffset) {
-        ByteBuffer batch = ByteBuffer.allocate(RecordBatches.HEADER_BYTES);
-        DefaultRecordBatch.writeEmptyHeader(
-                batch,
-                RecordBatches.MAGIC,
-                RecordBatch.NO_PRODUCER_ID,
-                RecordBatch.NO_PRODUCER_EPOCH,
-                RecordBatch.NO_SEQUENCE,
-                gapEndOffset - 1,
-                gapEndOffset - 1,
-                RecordBatch.NO_PARTITION_LEADER_EPOCH,
-                TimestampType.CREATE_TIME,
-                RecordBatch.NO_TIMESTAMP,
-                false,
-                false);
-        return Unpooled.wrappedBuffer(batch.array());
+        return RecordBatches.createEmptyBatch(gapEndOffset - 1, 1);
     }
 
     /** The batches do not count as available bytes, because a client that cannot advance past them would never wait. */
@@ -250,7 +232,7 @@ final class PartitionFetcher implements ServedPartition.Watcher, OffsetReader {
     private void readTailRecords(ServedPartition current, long offset, TailRange range, ShardFetchResult result) {
         boolean readCommitted = result.getOptions().readCommitted();
         long endOffset = range.getEndOffset();
-        if (endOffset < current.getRecords().getFetchLimitOffset(readCommitted)) {
+        if (endOffset < current.getRecords().getReadLimitOffset(readCommitted)) {
             result.markBacklogged();
         }
         ByteBuf records = collectRecords(
@@ -270,7 +252,7 @@ final class PartitionFetcher implements ServedPartition.Watcher, OffsetReader {
         if (emptyBatches != null
                 && current.getRemoteLog().skipGaps(RecordBatches.findEndOffset(emptyBatches))
                         >= current.getRecords()
-                                .getFetchLimitOffset(result.getOptions().readCommitted())) {
+                                .getReadLimitOffset(result.getOptions().readCommitted())) {
             addEmptyBatches(result, current, emptyBatches);
             return;
         }
@@ -405,7 +387,7 @@ final class PartitionFetcher implements ServedPartition.Watcher, OffsetReader {
                             records,
                             null,
                             -1,
-                            current.getRecords().getReadLimitOffset(true),
+                            current.getRecords().getReportedStableOffset(),
                             aborted),
                     position.maxBytes());
         }
@@ -428,7 +410,7 @@ final class PartitionFetcher implements ServedPartition.Watcher, OffsetReader {
                         Unpooled.EMPTY_BUFFER,
                         divergingPosition,
                         preferredReplicaId,
-                        current.getRecords().getReadLimitOffset(true),
+                        current.getRecords().getReportedStableOffset(),
                         List.of()),
                 0);
         return true;

@@ -112,7 +112,7 @@ final class PendingColdReads {
         void startRead(int shareBytes) {
             if (removed
                     || partition.isDeleted()
-                    || key.offset() >= partition.getRecords().getFetchLimitOffset(key.readCommitted())) {
+                    || key.offset() >= partition.getRecords().getReadLimitOffset(key.readCommitted())) {
                 removeRead();
                 return;
             }
@@ -161,7 +161,7 @@ final class PendingColdReads {
         private void requestNextRead(ByteBuf takenBatches, int nextMaxBytes, ColdReadRound round) {
             long nextOffset = partition.getRemoteLog().skipGaps(RecordBatches.findEndOffset(takenBatches));
             // A fetch with tail partitions does not wait for a read, so every second one would return nothing here.
-            if (nextOffset < partition.getRecords().getFetchLimitOffset(key.readCommitted())
+            if (nextOffset < partition.getRecords().getReadLimitOffset(key.readCommitted())
                     && partition.getRecords().findTailRange(nextOffset, 1, key.readCommitted()) == null) {
                 getRead(
                         new ReadClient(key.clientKey(), shareKey.clientKey()),

@@ -6,17 +6,19 @@ import io.tierlog.broker.LogService;
 import io.tierlog.broker.admin.ListedOffset;
 import io.tierlog.broker.fetch.ReadSession;
 import io.tierlog.broker.write.AppendCallback;
-import io.tierlog.common.PartitionId;
 import io.tierlog.common.RequestException;
 import io.tierlog.common.io.Clock;
 import io.tierlog.common.io.ClusterTimeEstimator;
 import io.tierlog.common.io.EventLoop;
+import io.tierlog.common.io.Futures;
 import io.tierlog.common.io.NodeEnvironment;
 import io.tierlog.coordinator.CoordinatorConfig;
 import io.tierlog.coordinator.CoordinatorHost;
 import io.tierlog.coordinator.GroupCoordinator;
 import io.tierlog.coordinator.participant.TransactionRequest;
+import io.tierlog.metadata.CommittedLog;
 import io.tierlog.metadata.MetadataImage;
+import io.tierlog.metadata.MetadataRecord;
 import io.tierlog.metadata.Topic;
 import io.tierlog.metadata.rpc.ControllerClient;
 import io.tierlog.metadata.rpc.ControllerRequest;
@@ -31,7 +33,9 @@ import org.apache.kafka.common.requests.ListOffsetsRequest;
 /** Gives the group coordinator access to the offsets topic through one shard's {@link LogService}. */
 public final class OffsetsTopicAccess implements CoordinatorHost {
     private static final int TIMEOUT_MS = 5_000;
-    private static final int POLL_INTERVAL_MS = 100;
+
+    /** Transactions on topics without {@code remote.ack.enable} wait no longer for the bucket, so they go on in a store outage. */
+    private static final Duration UPLOAD_WAIT = Duration.ofMillis(500);
 
     /** Bounds the time for which replaying one read occupies the shard. */
     private static final int READ_BYTES = 256 << 10;
@@ -139,7 +143,7 @@ public final class OffsetsTopicAccess implements CoordinatorHost {
 
     @Override
     public CompletableFuture<?> supersedeRecords(Leadership leadership, long offset) {
-        return awaitCommittedOffset(leadership)
+        return recordHighWatermark(leadership)
                 .thenCompose(_ -> controller.sendRequest(new ControllerRequest.SupersedeRecords(
                         leadership.partitionId(), leadership.leaderEpoch(), offset)));
     }
@@ -155,42 +159,33 @@ public final class OffsetsTopicAccess implements CoordinatorHost {
     }
 
     @Override
-    public CompletableFuture<?> awaitWitness(Leadership leadership) {
-        CompletableFuture<Void> result = awaitCommittedOffset(leadership);
-        var _ = awaitUpload(leadership).thenRun(() -> result.complete(null));
-        return result;
-    }
-
-    /** Completes when the metadata has the current high watermark. */
-    private CompletableFuture<Void> awaitCommittedOffset(Leadership leadership) {
+    public CompletableFuture<?> awaitRecordedCommit(Leadership leadership) {
         CompletableFuture<Void> result = new CompletableFuture<>();
-        getEventLoop()
-                .handleCompletion(
-                        confirmHighWatermark(leadership),
-                        endOffset -> pollCommittedOffset(leadership, endOffset, TIMEOUT_MS, result),
-                        result::completeExceptionally);
+        CompletableFuture<Void> upload = awaitUpload(leadership).thenRun(() -> result.complete(null));
+        getEventLoop().schedule(UPLOAD_WAIT, () -> {
+            if (!result.isDone()) {
+                Futures.forwardOutcome(
+                        hasLocalAckTopic() ? recordHighWatermark(leadership).exceptionallyCompose(_ -> upload) : upload,
+                        result);
+            }
+        });
         return result;
     }
 
-    private void pollCommittedOffset(
-            Leadership leadership, long endOffset, int remainingMs, CompletableFuture<Void> result) {
-        PartitionId partitionId = leadership.partitionId();
-        if (endOffset
-                <= Math.max(
-                        getImage().getCommittedLog(partitionId).endOffset(),
-                        getImage().findStoredEndOffset(partitionId))) {
-            result.complete(null);
-        } else if (remainingMs <= 0) {
-            result.completeExceptionally(new RequestException(
-                    Errors.REQUEST_TIMED_OUT,
-                    "The metadata lacks highWatermark=%d of %s after timeoutMs=%d"
-                            .formatted(endOffset, leadership, TIMEOUT_MS)));
-        } else if (!result.isDone()) {
-            getEventLoop()
-                    .schedule(
-                            Duration.ofMillis(POLL_INTERVAL_MS),
-                            () -> pollCommittedOffset(leadership, endOffset, remainingMs - POLL_INTERVAL_MS, result));
-        }
+    private boolean hasLocalAckTopic() {
+        return getImage().listVisibleTopics().stream()
+                .anyMatch(topic ->
+                        !topic.config().remoteAckEnabled() && !topic.getPolicy().internal());
+    }
+
+    /** Completes when the metadata log has the current high watermark. */
+    private CompletableFuture<Void> recordHighWatermark(Leadership leadership) {
+        return confirmHighWatermark(leadership)
+                .thenCompose(endOffset -> controller.sendRequest(
+                        new ControllerRequest.RecordCommittedLogs(List.of(new MetadataRecord.CommittedLogEntry(
+                                leadership.partitionId(),
+                                new CommittedLog(List.of(), leadership.leaderEpoch(), endOffset))))))
+                .thenApply(_ -> null);
     }
 
     @Override

@@ -20,21 +20,19 @@ public interface ReadablePartition {
     /** Returns the offset below which reads use the remote tier. */
     long getLocalStartOffset();
 
-    /** Returns the exclusive end of the records that a consumer may read. */
+    /** Returns the exclusive end of the committed records. */
     long getHighWatermark();
-    /** Returns the exclusive end of the records that a {@code read_committed} consumer may read. */
+    /** Returns the exclusive end of the committed records that precede every open transaction. */
     long getLastStableOffset();
+
+    /** Returns the last stable offset that a response reports: never one inside the deleted records. */
+    default long getReportedStableOffset() {
+        return Math.max(getLastStableOffset(), Math.min(getRemoteLog().logStartOffset(), getHighWatermark()));
+    }
 
     /** Returns the exclusive end of the records that a consumer may read; never inside the deleted records. */
     default long getReadLimitOffset(boolean readCommitted) {
-        return readCommitted
-                ? Math.max(getLastStableOffset(), Math.min(getRemoteLog().logStartOffset(), getHighWatermark()))
-                : getHighWatermark();
-    }
-
-    /** Like {@link #getReadLimitOffset}, but without the records that a fetch must still wait for. */
-    default long getFetchLimitOffset(boolean readCommitted) {
-        return getReadLimitOffset(readCommitted);
+        return readCommitted ? getReportedStableOffset() : getHighWatermark();
     }
 
     /** Returns the aborted transactions that overlap a stable result of {@link #findTailRange}. */

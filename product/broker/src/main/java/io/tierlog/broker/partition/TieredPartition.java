@@ -15,12 +15,8 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
-/**
- * The records of a writable leader or a follower: the remote chain, and the local log that continues it.
- *
- * @param requiresWitness whether fetches end at {@link LocalLog#getWitnessedEndOffset}, so that no offset that was read is used again
- */
-public record TieredPartition(LocalLog log, PartitionTiering tiering, RemoteLog remoteLog, boolean requiresWitness)
+/** The records of a writable leader or a follower: the remote chain, and the local log that continues it. */
+public record TieredPartition(LocalLog log, PartitionTiering tiering, RemoteLog remoteLog)
         implements ReadablePartition {
     @Override
     public RemoteLog getRemoteLog() {
@@ -43,8 +39,10 @@ public record TieredPartition(LocalLog log, PartitionTiering tiering, RemoteLog 
     }
 
     @Override
-    public long getFetchLimitOffset(boolean readCommitted) {
-        return limitToWitnessed(getReadLimitOffset(readCommitted));
+    public long getReadLimitOffset(boolean readCommitted) {
+        long limitOffset =
+                readCommitted ? Math.min(log.getStableEndOffset(), getLastStableOffset()) : log.getVisibleEndOffset();
+        return Math.max(limitOffset, Math.min(remoteLog.logStartOffset(), getHighWatermark()));
     }
 
     @Override
@@ -82,32 +80,30 @@ public record TieredPartition(LocalLog log, PartitionTiering tiering, RemoteLog 
 
     @Override
     public @Nullable TailRange findTailRange(long offset, int maxBytes, boolean readCommitted) {
-        return offset < Math.max(log.getStartOffset(), remoteLog.getCompaction().compactedEndOffset())
+        TailRange range = offset
+                        < Math.max(
+                                log.getStartOffset(), remoteLog.getCompaction().compactedEndOffset())
                 ? null
-                : log.findTailRange(offset, getFetchLimitOffset(readCommitted), maxBytes);
+                : log.findTailRange(offset, getReadLimitOffset(readCommitted), maxBytes);
+        // A cold read passes empty batches, which some clients cannot handle.
+        return range == null || range.startsWithEmptyBatch() ? null : range;
     }
 
     @Override
     public CompletableFuture<ColdReadResult> readBatches(
             long offset, int maxBytes, boolean readCommitted, String clientKey) {
         return readCommitted
-                ? tiering.readStableBatches(offset, limitToWitnessed(getLastStableOffset()), maxBytes, false, clientKey)
-                : tiering.readBatches(offset, limitToWitnessed(getHighWatermark()), maxBytes, false, clientKey);
+                ? tiering.readStableBatches(offset, getReadLimitOffset(true), maxBytes, false, clientKey)
+                : tiering.readBatches(offset, getReadLimitOffset(false), maxBytes, false, clientKey);
     }
 
     @Override
     public CompletableFuture<Optional<TimestampMatch>> findTimestamp(long timestamp, long startOffset) {
-        return tiering.findTimestamp(timestamp, startOffset, getHighWatermark(), false);
+        return tiering.findTimestamp(timestamp, startOffset, getReadLimitOffset(false), false);
     }
 
     @Override
     public CompletableFuture<Optional<TimestampMatch>> findMaxTimestamp() {
-        return tiering.findMaxTimestamp(getHighWatermark(), false);
-    }
-
-    private long limitToWitnessed(long offset) {
-        return requiresWitness
-                ? Math.min(offset, Math.max(log.getWitnessedEndOffset(), remoteLog.endOffset()))
-                : offset;
+        return tiering.findMaxTimestamp(getReadLimitOffset(false), false);
     }
 }

@@ -7,6 +7,7 @@ import io.tierlog.metadata.MetadataImage;
 import io.tierlog.metadata.Partition;
 import io.tierlog.metadata.PartitionList;
 import io.tierlog.metadata.PartitionState;
+import io.tierlog.metadata.ReadAhead;
 import io.tierlog.metadata.Topic;
 import io.tierlog.metadata.TopicChange;
 import io.tierlog.metadata.wire.ReaderRegistration;
@@ -140,6 +141,7 @@ public record ReaderView(MetadataImage clusterImage, List<ReaderRegistration> re
                 LogPosition.NO_EPOCH,
                 0,
                 List.of(),
-                null);
+                null,
+                ReadAhead.INITIAL);
     }
 }

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * One batch on its way from the calling shard to the partition's leader, and its outcome on the way back. One shard at a
  * time owns it; it is its own task in both directions, so that a batch costs a single allocation.
  */
-public final class AppendOperation implements Runnable, ValidationScheduler.Task {
+public final class AppendOperation implements Runnable, ValidationScheduler.Task, OffsetWaiters.Callback {
     private final ShardLink<AppendQueue> link;
     private final PartitionId partitionId;
     private final int leaderEpoch;
@@ -38,6 +38,7 @@ public final class AppendOperation implements Runnable, ValidationScheduler.Task
     private boolean uploadRequired;
     private long confirmedOriginalOffset = -1;
     private @Nullable RequestException failure;
+    private StageSampler.@Nullable Sample sample;
 
     public AppendOperation(
             ShardLink<AppendQueue> link,
@@ -155,9 +156,33 @@ public final class AppendOperation implements Runnable, ValidationScheduler.Task
         releaseBatch();
     }
 
-    void completeAppend(long currentLogStartOffset) {
-        logStartOffset = currentLogStartOffset;
+    /** Makes {@code refusal} the answer once the wait has succeeded, and releases the batch. */
+    void setDeferredRefusal(RequestException refusal) {
+        releaseBatch();
+        failure = refusal;
+    }
+
+    void setSample(StageSampler.Sample newSample) {
+        sample = newSample;
+    }
+
+    /** Returns null unless the stages of this batch are timed. */
+    StageSampler.@Nullable Sample getSample() {
+        return sample;
+    }
+
+    void setLogStartOffset(long offset) {
+        logStartOffset = offset;
+    }
+
+    @Override
+    public void onReached() {
         link.responses().postTask(this);
+    }
+
+    @Override
+    public void onFailed(RequestException cause) {
+        failAppend(cause);
     }
 
     void failAppend(RequestException cause) {
@@ -178,7 +203,7 @@ public final class AppendOperation implements Runnable, ValidationScheduler.Task
         for (AppendOperation operation : expired) {
             operation.failAppend(new RequestException(
                     Errors.REQUEST_TIMED_OUT,
-                    "The batch for partition=%s was not committed within timeoutMs=%d"
+                    "The batch for partition=%s was not appended within timeoutMs=%d"
                             .formatted(operation.partitionId, operation.timeoutMs)));
         }
     }

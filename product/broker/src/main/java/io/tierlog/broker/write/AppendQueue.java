@@ -45,6 +45,7 @@ public final class AppendQueue {
     private boolean hasDeferredProgress;
 
     private long uncommittedBytes;
+    private long storeWaitingBytes;
     private boolean waitingForSpace;
 
     public AppendQueue(
@@ -113,9 +114,18 @@ public final class AppendQueue {
         appendedRecords.add(recordCount);
     }
 
-    /** Calls {@link PartitionWriter#onTick} once, at the next tick. */
-    void requestTick(PartitionWriter writer) {
-        ticks.addTask(writer::onTick);
+    /** Returns the bytes of the requests that wait for the bucket, in all partitions of this shard. */
+    long getStoreWaitingBytes() {
+        return storeWaitingBytes;
+    }
+
+    void addStoreWaitingBytes(long changeBytes) {
+        storeWaitingBytes += changeBytes;
+    }
+
+    /** Runs {@code task} once, at the next tick. */
+    void requestTick(Runnable task) {
+        ticks.addTask(task);
     }
 
     public void onTick() {

@@ -15,9 +15,7 @@ import io.tierlog.replication.leader.PartitionLeader;
 import io.tierlog.storage.AppendedBatch;
 import io.tierlog.storage.LocalLog;
 import io.tierlog.tiering.PartitionTiering;
-import io.tierlog.tiering.tail.TailCursor;
 import java.time.Duration;
-import java.util.ArrayDeque;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.common.protocol.Errors;
 
@@ -37,15 +35,10 @@ public final class PartitionWriter implements PartitionTransactions.Writer {
     private final AppendQueue appendQueue;
     private final WriteAdmission admission;
     private final PartitionTransactions transactions;
-    private final TailCursor tailCursor;
+    private final PartitionDurability durability;
     private final RetryCheck retryCheck;
     private final long renameOffset;
     private final ShardLink<AppendQueue> localLink;
-    private final RemoteAcknowledgements remoteAcknowledgements;
-
-    private final ArrayDeque<AppendOperation> awaitingCommit = new ArrayDeque<>(0);
-    private final ArrayDeque<AppendOperation> awaitingSync = new ArrayDeque<>(0);
-    private boolean tickRequested;
 
     public PartitionWriter(
             Clock clock,
@@ -56,7 +49,7 @@ public final class PartitionWriter implements PartitionTransactions.Writer {
             PartitionLeader leader,
             TransactionRouter transactionRouter,
             AppendQueue appendQueue,
-            TailCursor tailCursor) {
+            PartitionDurability durability) {
         this.loop = loop;
         this.partition = partition;
         this.log = log;
@@ -66,11 +59,9 @@ public final class PartitionWriter implements PartitionTransactions.Writer {
         this.admission = new WriteAdmission(clock, partition, log, tiering, leader, appendQueue);
         this.localLink = ShardLink.connectLoops(loop, loop, appendQueue);
         this.transactions = new PartitionTransactions(clock, loop, partition, log, tiering, transactionRouter, this);
-        this.tailCursor = tailCursor;
+        this.durability = durability;
         this.renameOffset = findRenameOffset(partition);
         this.retryCheck = new RetryCheck(loop, partition, log, tiering, appendQueue.getComparisonWorker());
-        this.remoteAcknowledgements = new RemoteAcknowledgements(partition, log, tailCursor);
-        tailCursor.updateMetadata(partition.getRemoteLog(), isRemoteAckEnabled());
     }
 
     /** Returns the offset from which records were appended under the topic's current name. A rename ends the leader epoch. */
@@ -85,6 +76,10 @@ public final class PartitionWriter implements PartitionTransactions.Writer {
                 .findFirst()
                 .orElseThrow()
                 .startOffset();
+    }
+
+    public PartitionDurability getDurability() {
+        return durability;
     }
 
     public PartitionTransactions getTransactions() {
@@ -141,8 +136,8 @@ public final class PartitionWriter implements PartitionTransactions.Writer {
                 throw refusal;
             }
             // Clients take this error for an acknowledgement of the original, which is below the high watermark.
-            operation.releaseBatch();
-            answerAfterUpload(operation, log.getHighWatermark(), () -> operation.failAppend(refusal));
+            operation.setDeferredRefusal(refusal);
+            awaitOffset(operation, log.getHighWatermark());
             return;
         }
         if (original != null) {
@@ -157,7 +152,7 @@ public final class PartitionWriter implements PartitionTransactions.Writer {
             return;
         }
         if (!isMarker && waitsForBucket(operation)) {
-            remoteAcknowledgements.requireCapacity();
+            durability.requireStoreCapacity();
         }
         int sizeBytes = batch.readableBytes();
         int delayMs = isMarker
@@ -170,34 +165,19 @@ public final class PartitionWriter implements PartitionTransactions.Writer {
         appendQueue.countAppend(sizeBytes, log.getEndOffset() - baseOffset);
         operation.setAppended(
                 baseOffset, log.getEndOffset(), RecordBatches.getMaxTimestamp(batch, batch.readerIndex()), delayMs);
+        StageSampler.Sample sample = operation.getSample();
+        if (sample != null) {
+            sample.onAppended();
+            durability.awaitOffset(DurabilityLevel.COMMITTED, log.getEndOffset(), 0, operation.getTimeoutMs(), sample);
+        }
     }
 
-    /** Completes an appended operation when its batch is committed or, without {@code acks=all}, synced here. */
+    /** Completes an appended operation when its batch is as durable as its request and its topic demand. */
     void awaitAcknowledgement(AppendOperation operation) {
-        if (operation.getEndOffset() == 0) {
-            // It is not appended, because it awaits its transaction coordinator or the read or upload of its original.
-            return;
-        }
-        if (waitsForBucket(operation)) {
-            answerAfterUpload(
-                    operation,
-                    operation.getEndOffset(),
-                    () -> operation.completeAppend(partition.getRemoteLog().logStartOffset()));
-            return;
-        }
-        if (operation.getEndOffset() <= log.getHighWatermark()) {
-            operation.completeAppend(partition.getRemoteLog().logStartOffset());
-            return;
-        }
-        requestTick();
-        if (operation.waitsForIsr()) {
-            awaitingCommit.add(operation);
-        } else {
-            awaitingSync.add(operation);
-            if (operation.getEndOffset() < log.getEndOffset() || awaitingSync.size() == 1) {
-                // The original of a retried batch may be synced already.
-                acknowledgeSynced();
-            }
+        // Without an end offset, it awaits its transaction coordinator or the read or upload of its original.
+        if (operation.getEndOffset() > 0) {
+            operation.setLogStartOffset(partition.getRemoteLog().logStartOffset());
+            awaitOffset(operation, operation.getEndOffset());
         }
     }
 
@@ -222,17 +202,9 @@ public final class PartitionWriter implements PartitionTransactions.Writer {
                 _ -> CompletableFuture.failedFuture(partition.createNotLeaderException()));
     }
 
-    /**
-     * Completes on the shard once the records below {@code endOffset} are committed and in the bucket, whatever the topic's settings.
-     * It fails with a retriable {@link RequestException} after {@code timeoutMs}, during a store outage or at the end of the leadership.
-     */
     @Override
     public CompletableFuture<Void> awaitBucket(long endOffset, int timeoutMs) {
-        CompletableFuture<Void> result = new CompletableFuture<>();
-        remoteAcknowledgements.awaitBucket(
-                endOffset, 0, timeoutMs, () -> result.complete(null), result::completeExceptionally);
-        requestTick();
-        return result;
+        return durability.awaitBucket(endOffset, timeoutMs);
     }
 
     /** Closes the segment that holds the record before {@code endOffset}, if it is open. */
@@ -247,6 +219,7 @@ public final class PartitionWriter implements PartitionTransactions.Writer {
 
     /** Proposes to record that every committed record is uploaded, unless another record is appended first. */
     public void recordFullyUploaded() {
+        durability.onFullyUploaded();
         leader.recordFullyUploaded();
     }
 
@@ -255,17 +228,9 @@ public final class PartitionWriter implements PartitionTransactions.Writer {
         tiering.getWriteDelayMs(leader.getDiskPressure(), 0);
     }
 
-    public void acknowledgeCommitted() {
+    public void onCommitted() {
         admission.releaseUncommittedBytes();
-        acknowledgeBelow(awaitingCommit, log.getHighWatermark());
-        tailCursor.onCommitted();
-        remoteAcknowledgements.evaluateWaiters();
-    }
-
-    public void acknowledgeSynced() {
-        if (!awaitingSync.isEmpty()) {
-            acknowledgeBelow(awaitingSync, log.getSyncedPosition().endOffset());
-        }
+        durability.onCommitted();
     }
 
     /** Refuses writes for a while, so that a full stop finds everything uploaded. */
@@ -279,47 +244,18 @@ public final class PartitionWriter implements PartitionTransactions.Writer {
         loop.schedule(duration, () -> admission.setDraining(false));
     }
 
-    /** Returns whether every appended batch is committed and answered. */
-    public boolean isDrained() {
-        return !hasWaitingAppends() && log.getHighWatermark() >= log.getEndOffset();
-    }
-
     public void onMetadataChanged() {
-
-        tailCursor.updateMetadata(partition.getRemoteLog(), isRemoteAckEnabled());
-        if (hasWaitingAppends() && !leader.hasMinimumIsr()) {
-            RequestException failure = admission.createSmallIsrException(Errors.NOT_ENOUGH_REPLICAS_AFTER_APPEND);
-            failOperations(awaitingCommit, failure);
-            remoteAcknowledgements.failWaitersAbove(log.getHighWatermark(), failure);
-        }
-    }
-
-    void onTick() {
-        AppendOperation.expireOperations(awaitingCommit);
-        AppendOperation.expireOperations(awaitingSync);
-        remoteAcknowledgements.onTick();
-        tickRequested = hasWaitingAppends();
-        if (tickRequested) {
-            appendQueue.requestTick(this);
+        durability.onMetadataChanged();
+        if (!leader.hasMinimumIsr()) {
+            durability.failUncommittedWaiters(
+                    admission.createSmallIsrException(Errors.NOT_ENOUGH_REPLICAS_AFTER_APPEND));
         }
     }
 
     public void closeWriter() {
         transactions.close();
-        tailCursor.closeCursor();
-
         admission.releaseUncommittedBytes();
-        failWaitingAppends();
-    }
-
-    /** Fails every waiting acknowledgement, because the next leader may or may not have its batch. */
-    public void failWaitingAppends() {
-        if (hasWaitingAppends()) {
-            RequestException failure = partition.createNotLeaderException();
-            failOperations(awaitingCommit, failure);
-            failOperations(awaitingSync, failure);
-            remoteAcknowledgements.failWaitersAbove(-1, failure);
-        }
+        durability.close();
     }
 
     /** Submits {@code operation} again if it has the records of {@code original}, and otherwise fails it. */
@@ -362,41 +298,15 @@ public final class PartitionWriter implements PartitionTransactions.Writer {
         }
     }
 
-    private boolean hasWaitingAppends() {
-        return !awaitingCommit.isEmpty() || !awaitingSync.isEmpty() || remoteAcknowledgements.hasWaiters();
-    }
-
-    private boolean isRemoteAckEnabled() {
-        return partition.getTopic().config().remoteAckEnabled();
-    }
-
     private boolean waitsForBucket(AppendOperation operation) {
-        return (isRemoteAckEnabled() || operation.isUploadRequired()) && operation.waitsForIsr();
+        return operation.waitsForIsr()
+                && (partition.getTopic().config().remoteAckEnabled() || operation.isUploadRequired());
     }
 
-    private void answerAfterUpload(AppendOperation operation, long endOffset, Runnable answer) {
-        remoteAcknowledgements.awaitBucket(
-                endOffset, operation.getSizeBytes(), operation.getTimeoutMs(), answer, operation::failAppend);
-        requestTick();
-    }
-
-    private void requestTick() {
-        if (!tickRequested) {
-            tickRequested = true;
-            appendQueue.requestTick(this);
-        }
-    }
-
-    private void acknowledgeBelow(ArrayDeque<AppendOperation> queue, long offset) {
-        long logStartOffset = partition.getRemoteLog().logStartOffset();
-        while (!queue.isEmpty() && queue.getFirst().getEndOffset() <= offset) {
-            queue.removeFirst().completeAppend(logStartOffset);
-        }
-    }
-
-    private static void failOperations(ArrayDeque<AppendOperation> queue, RequestException failure) {
-        while (!queue.isEmpty()) {
-            queue.removeFirst().failAppend(failure);
-        }
+    private void awaitOffset(AppendOperation operation, long endOffset) {
+        DurabilityLevel level = waitsForBucket(operation)
+                ? DurabilityLevel.STORED
+                : operation.waitsForIsr() ? DurabilityLevel.COMMITTED : DurabilityLevel.SYNCED;
+        durability.awaitOffset(level, endOffset, operation.getSizeBytes(), operation.getTimeoutMs(), operation);
     }
 }

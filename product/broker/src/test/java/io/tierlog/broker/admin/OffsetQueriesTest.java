@@ -108,7 +108,8 @@ class OffsetQueriesTest {
                 partition.served,
                 -1,
                 10_000,
-                (LeaderRequest<ListedOffset> request) -> OffsetQueries.listOffset(request, timestamp, false));
+                (LeaderRequest<ListedOffset> request) ->
+                        OffsetQueries.listOffset(request, timestamp, false, CompletableFuture::allOf));
     }
 
     private Errors awaitError(CompletableFuture<?> result) {

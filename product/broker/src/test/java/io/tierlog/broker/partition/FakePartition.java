@@ -9,6 +9,7 @@ import io.tierlog.common.PartitionId;
 import io.tierlog.common.format.RecordBatches;
 import io.tierlog.common.transaction.AbortedTransaction;
 import io.tierlog.metadata.PartitionState;
+import io.tierlog.metadata.ReadAhead;
 import io.tierlog.metadata.RemoteLog;
 import io.tierlog.metadata.Topic;
 import io.tierlog.metadata.TopicConfig;
@@ -133,6 +134,11 @@ public final class FakePartition implements ReadablePartition, Leadership {
             }
 
             @Override
+            public boolean startsWithEmptyBatch() {
+                return false;
+            }
+
+            @Override
             public void copyTo(ByteBuf destination) {
                 copyCount++;
                 destination.writeBytes(range, 0, range.readableBytes());
@@ -195,7 +201,8 @@ public final class FakePartition implements ReadablePartition, Leadership {
                 LogPosition.NO_EPOCH,
                 0,
                 List.of(),
-                null);
+                null,
+                ReadAhead.INITIAL);
     }
 
     @Override

@@ -6,6 +6,7 @@ import io.tierlog.common.Endpoint;
 import io.tierlog.metadata.MetadataImage;
 import io.tierlog.metadata.Partition;
 import io.tierlog.metadata.PartitionState;
+import io.tierlog.metadata.ReadAhead;
 import io.tierlog.metadata.RemoteLog;
 import io.tierlog.metadata.Topic;
 import io.tierlog.metadata.TopicChange;
@@ -69,7 +70,8 @@ class ReaderViewTest {
                 -1,
                 0,
                 List.of(),
-                null);
+                null,
+                ReadAhead.INITIAL);
         Topic topic = new Topic(
                 TOPIC_ID,
                 "events",

@@ -1,6 +1,8 @@
 package io.tierlog.common.format;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.tierlog.common.LogPosition;
 import java.nio.ByteBuffer;
 import java.util.zip.CRC32C;
 
@@ -143,6 +145,21 @@ public final class RecordBatches {
         batch.setInt(
                 CRC_INDEX,
                 Checksums.computeCrc32c(batch.nioBuffer(ATTRIBUTES_INDEX, batch.writerIndex() - ATTRIBUTES_INDEX)));
+    }
+
+    /** Returns a batch on the heap that takes {@code offsetCount} offsets from {@code baseOffset} on, without records, producer and epoch. */
+    public static ByteBuf createEmptyBatch(long baseOffset, int offsetCount) {
+        ByteBuf batch = Unpooled.wrappedBuffer(new byte[HEADER_BYTES])
+                .setByte(MAGIC_INDEX, MAGIC)
+                .setInt(LAST_OFFSET_DELTA_INDEX, offsetCount - 1)
+                .setLong(BASE_TIMESTAMP_INDEX, NO_TIMESTAMP)
+                .setLong(MAX_TIMESTAMP_INDEX, NO_TIMESTAMP)
+                .setLong(PRODUCER_ID_INDEX, NO_PRODUCER_ID)
+                .setShort(PRODUCER_EPOCH_INDEX, -1)
+                .setInt(BASE_SEQUENCE_INDEX, -1);
+        assignPosition(batch, 0, baseOffset, LogPosition.NO_EPOCH);
+        updateLengthAndCrc(batch);
+        return batch;
     }
 
     /** Sets the two fields that a leader assigns. The batch's CRC does not cover them. */

@@ -83,12 +83,12 @@ public final class LogChannel {
         forwardOutcome(log.awaitUpload(leadership), result);
     }
 
-    /** Like {@link #awaitUpload} for {@link OffsetsLog#awaitWitness}. */
-    void awaitWitness(CompletableFuture<Void> result) {
-        forwardOutcome(log.awaitWitness(leadership), result);
+    /** Like {@link #awaitUpload} for {@link OffsetsLog#awaitRecordedCommit}. */
+    void awaitRecordedCommit(CompletableFuture<Void> result) {
+        forwardOutcome(log.awaitRecordedCommit(leadership), result);
     }
 
-    boolean requiresWitness() {
+    boolean requiresRecordedCommits() {
         return imageSupplier.get().hasRemoteAckTopic();
     }
 

@@ -30,6 +30,9 @@ public interface OffsetsLog {
     /** Completes when the bucket has every record that was committed before the call. */
     CompletableFuture<?> awaitUpload(Leadership leadership);
 
-    /** Like {@link #awaitUpload}, but the committed offset in the metadata suffices too. Old disks then cannot lose the records without a gap. */
-    CompletableFuture<?> awaitWitness(Leadership leadership);
+    /**
+     * Like {@link #awaitUpload}. If the upload is late and any topic lacks {@code remote.ack.enable}, the high watermark in the metadata
+     * log suffices: old disks then cannot lose the records without a gap.
+     */
+    CompletableFuture<?> awaitRecordedCommit(Leadership leadership);
 }

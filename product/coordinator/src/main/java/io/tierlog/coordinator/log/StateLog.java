@@ -32,15 +32,15 @@ public final class StateLog {
     }
 
     /** Completes when every record written so far is committed and, with {@code remoteAck}, in the bucket. Otherwise they are
-     * {@linkplain OffsetsLog#awaitWitness witnessed} if any topic has {@code remote.ack.enable}, because a transaction may add it later.
+     * {@linkplain OffsetsLog#awaitRecordedCommit recorded} if any topic has {@code remote.ack.enable}, because a transaction may add it later.
      */
     public CompletableFuture<Void> awaitCommit(boolean remoteAck) {
         CompletableFuture<Void> result = new CompletableFuture<>();
         writer.awaitCommit(() -> {
             if (remoteAck) {
                 channel.awaitUpload(result);
-            } else if (channel.requiresWitness()) {
-                channel.awaitWitness(result);
+            } else if (channel.requiresRecordedCommits()) {
+                channel.awaitRecordedCommit(result);
             } else {
                 result.complete(null);
             }
@@ -49,8 +49,8 @@ public final class StateLog {
     }
 
     /** Like {@code awaitCommit(false)} for a response, which awaits the commit anyway. */
-    public CompletableFuture<Void> awaitWitness() {
-        return channel.requiresWitness() ? awaitCommit(false) : CompletableFuture.completedFuture(null);
+    public CompletableFuture<Void> awaitRecordedCommit() {
+        return channel.requiresRecordedCommits() ? awaitCommit(false) : CompletableFuture.completedFuture(null);
     }
 
     /** Completes when the leader epoch is proven to have been current after this call. */

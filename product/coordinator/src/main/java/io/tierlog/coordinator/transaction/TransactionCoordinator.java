@@ -143,7 +143,7 @@ public final class TransactionCoordinator {
             return awaitMarkers(
                     id,
                     () -> listBlockingDecisions(id).isEmpty(),
-                    () -> log.awaitWitness().thenApply(_ -> producer));
+                    () -> log.awaitRecordedCommit().thenApply(_ -> producer));
         });
     }
 
@@ -549,7 +549,7 @@ public final class TransactionCoordinator {
     }
 
     private <T> CompletableFuture<T> awaitUpload(TransactionalId id, T result) {
-        return (id.needsUpload() ? log.awaitCommit(true) : log.awaitWitness()).thenApply(_ -> result);
+        return (id.needsUpload() ? log.awaitCommit(true) : log.awaitRecordedCommit()).thenApply(_ -> result);
     }
 
     private TransactionalId requireProducer(String name, ProducerIdentity producer) {

@@ -6,8 +6,12 @@ import io.tierlog.metadata.BrokerRegistration;
 import io.tierlog.metadata.CommittedLog;
 import io.tierlog.metadata.PartitionState;
 import io.tierlog.metadata.RemoteLog;
+import io.tierlog.metadata.RemoteSegment;
 import io.tierlog.metadata.ReplicaDirectory;
 import io.tierlog.metadata.RestoreState;
+import io.tierlog.metadata.TailStreams;
+import io.tierlog.metadata.rpc.ControllerRequest.ReportLog;
+import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -26,8 +30,49 @@ final class CompletenessChecks {
                 .mergeReport(entry.getInputs().logReports().getCommittedLog(partitionId));
     }
 
-    /** Returns whether a log at {@code position} is rolled back or has never caught up. */
-    boolean lacksCommittedRecords(PartitionChange change, LogPosition position) {
+    /** Returns the end of a partition's records in the bucket, once the streams that may hold them are sealed. */
+    LogPosition findStoredEnd(PartitionChange change) {
+        RemoteLog remoteLog = change.getRemoteLog();
+        TailStreams tail = entry.getImage().tail();
+        return Stream.concat(
+                        Stream.of(
+                                tail.findSealedEnd(change.getPartitionId()),
+                                tail.confirmedEnds().getOrDefault(change.getPartitionId(), LogPosition.EMPTY)),
+                        remoteLog.detachedSegments().stream()
+                                .filter(RemoteSegment::hasFooter)
+                                .map(segment -> new LogPosition(segment.dataEpoch(), segment.endOffset())))
+                .filter(end -> end.endOffset() > remoteLog.endOffset())
+                .max(Comparator.naturalOrder())
+                .orElse(remoteLog.getEndPosition());
+    }
+
+    /**
+     * Returns whether the reported log has a later epoch where the bucket has acknowledged records. That epoch committed nothing there,
+     * and a leader after it has committed the earlier records, so a later position does not prove that a log is complete.
+     */
+    boolean contradictsBucket(PartitionChange change, ReportLog report) {
+        RemoteLog remoteLog = change.getRemoteLog();
+        LogPosition storedEnd = findStoredEnd(change);
+        // A gap or a placeholder at the end of the remote chain has no epoch of its own.
+        boolean hasKnownEpoch = storedEnd.endOffset() > remoteLog.endOffset()
+                || (remoteLog.findLastSegmentEndOffset() == remoteLog.endOffset()
+                        && !remoteLog.segments().isEmpty()
+                        && remoteLog.segments().getLast().hasFooter());
+        return hasKnownEpoch
+                && entry.getImage()
+                        .hasRemoteAcknowledgements(
+                                entry.requireTopic(change.getPartitionId().topicId()))
+                && report.epochs().stream()
+                        .anyMatch(start ->
+                                start.epoch() > storedEnd.epoch() && start.startOffset() < storedEnd.endOffset());
+    }
+
+    /** Returns whether the reported log is rolled back or has never caught up. */
+    boolean lacksCommittedRecords(PartitionChange change, ReportLog report) {
+        if (contradictsBucket(change, report)) {
+            return true;
+        }
+        LogPosition position = report.position();
         RemoteLog remoteLog = change.getRemoteLog();
         LogPosition remoteEnd = remoteLog.getEndPosition();
         LogPosition committedEnd = getCommittedLog(change.getPartitionId()).getEndPosition();

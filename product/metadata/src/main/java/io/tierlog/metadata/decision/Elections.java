@@ -74,12 +74,13 @@ final class Elections {
         }
     }
 
-    void recordEpochStarts(List<MetadataRecord.CommittedLogEntry> reports) {
+    void recordCommittedLogs(List<MetadataRecord.CommittedLogEntry> reports) {
         List<MetadataRecord.CommittedLogEntry> entries = new ArrayList<>();
         for (MetadataRecord.CommittedLogEntry report : reports) {
             Partition partition = entry.getImage().getPartition(report.partitionId());
             if (partition != null
-                    && partition.state().leaderEpoch() == report.log().getLastEpoch()) {
+                    && (report.log().epochs().isEmpty()
+                            || partition.state().leaderEpoch() == report.log().getLastEpoch())) {
                 entries.add(new MetadataRecord.CommittedLogEntry(
                         report.partitionId(),
                         checks.getCommittedLog(report.partitionId()).mergeReport(report.log())));
@@ -103,6 +104,17 @@ final class Elections {
                             .formatted(state.isr(), partitionId));
         }
         moveLeadership(partitionId, partition, chooseLeader(state, candidates));
+    }
+
+    void releaseReadAhead(ControllerRequest.ReleaseReadAhead request) {
+        for (ControllerRequest.StoredEnd storedEnd : request.storedEnds()) {
+            Partition partition = entry.getImage().getPartition(storedEnd.partitionId());
+            if (partition != null) {
+                PartitionChange change = new PartitionChange(storedEnd.partitionId(), partition);
+                change.releaseReadAhead(storedEnd.position());
+                completeChange(change);
+            }
+        }
     }
 
     void withdrawReplica(ControllerRequest.WithdrawReplica request) {
@@ -250,7 +262,7 @@ final class Elections {
                 continue;
             }
             // After a restore, a replica that was merely behind still counts among the required reports.
-            if (state.restoreReportCount() == 0 && checks.lacksCommittedRecords(change, report.position())) {
+            if (state.restoreReportCount() == 0 && checks.lacksCommittedRecords(change, report)) {
                 suspendEligibility(change, brokerId);
             } else {
                 reports.add(report);
@@ -266,18 +278,22 @@ final class Elections {
                 || !checks.excludesUnknownAssignment(state, reporterIds)) {
             return;
         }
-        // Among equal positions an intact log wins, then an eligible replica, and then the one that is first in the
-        // assignment.
-        Comparator<ReportLog> ranking = Comparator.comparing(ReportLog::position)
+        // Among equal positions an intact log wins, then an eligible replica, and then the first in the assignment.
+        Comparator<ReportLog> ranking = Comparator.comparing(
+                        (ReportLog report) -> !checks.contradictsBucket(change, report))
+                .thenComparing(ReportLog::position)
                 .thenComparing(report -> !report.damaged())
                 .thenComparing(isEligible::test)
                 .thenComparingInt(report -> -state.replicas().indexOf(report.brokerId()));
         ReportLog winner = Collections.max(reports, ranking);
-        if (checks.lacksCommittedRecords(change, winner.position())
+        if (checks.lacksCommittedRecords(change, winner)
                 || (state.restoreReportCount() > 0 && hasMovedAway(change, winner))) {
             eligibleReplicas.forEach(brokerId -> suspendEligibility(change, brokerId));
         } else {
             change.electLeader(winner.brokerId());
+            if (entry.requireTopic(change.getPartitionId().topicId()).readsAheadOfBucket()) {
+                change.skipReadAhead(checks.findStoredEnd(change));
+            }
         }
     }
 

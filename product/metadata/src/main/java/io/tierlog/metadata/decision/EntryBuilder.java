@@ -277,7 +277,7 @@ public final class EntryBuilder {
             case ControllerRequest.DescribeCopies describe -> {
                 return recovery.describeCopies(describe.partitionId());
             }
-            case ControllerRequest.RecordEpochStarts starts -> elections.recordEpochStarts(starts.entries());
+            case ControllerRequest.RecordCommittedLogs starts -> elections.recordCommittedLogs(starts.entries());
             case ControllerRequest.ReportCommittedLogs report ->
                 entry.getInputs().logReports().addCommittedLogs(report);
             case ControllerRequest.AttachSegments attach -> {
@@ -293,6 +293,7 @@ public final class EntryBuilder {
             case ControllerRequest.WithdrawReplica withdrawal -> elections.withdrawReplica(withdrawal);
             case ControllerRequest.ResignLeadership resign ->
                 elections.resignLeadership(resign.partitionId(), resign.leaderEpoch());
+            case ControllerRequest.ReleaseReadAhead release -> elections.releaseReadAhead(release);
             case ControllerRequest.ReportLog report -> elections.reportLog(report);
             case ControllerRequest.ElectPreferredLeader elect -> elections.electPreferredLeader(elect.partitionId());
             case ControllerRequest.BeginUpload begin ->

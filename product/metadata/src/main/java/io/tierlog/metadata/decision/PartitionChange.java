@@ -5,9 +5,11 @@ import static io.tierlog.metadata.decision.BrokerIds.concatenateLists;
 import static io.tierlog.metadata.decision.BrokerIds.removeIds;
 import static io.tierlog.metadata.decision.BrokerIds.retainIds;
 
+import io.tierlog.common.LogPosition;
 import io.tierlog.common.PartitionId;
 import io.tierlog.metadata.Partition;
 import io.tierlog.metadata.PartitionState;
+import io.tierlog.metadata.ReadAhead;
 import io.tierlog.metadata.RemoteLog;
 import io.tierlog.metadata.ReplicaDirectory;
 import io.tierlog.metadata.TailRecovery;
@@ -38,6 +40,7 @@ final class PartitionChange {
     private int restoreReportCount;
     private List<ReplicaDirectory> suspendedDirectories;
     private @Nullable TailRecovery recovery;
+    private ReadAhead readAhead;
 
     PartitionChange(PartitionId partitionId, Partition partition) {
         this.partitionId = partitionId;
@@ -58,6 +61,7 @@ final class PartitionChange {
         restoreReportCount = state.restoreReportCount();
         suspendedDirectories = state.suspendedDirectories();
         recovery = state.recovery();
+        readAhead = state.getReadAhead();
     }
 
     PartitionId getPartitionId() {
@@ -171,6 +175,19 @@ final class PartitionChange {
         setLeader(brokerId, false);
     }
 
+    /**
+     * Makes the leaders skip what consumers may have read above {@code storedEnd}. The winner's disk may have another history than
+     * the replicas that kept running, so those must report their logs before they can lead.
+     */
+    void skipReadAhead(LogPosition storedEnd) {
+        readAhead = readAhead.withSkip(storedEnd);
+        restartedReplicas = eligibleReplicas;
+    }
+
+    void releaseReadAhead(LogPosition storedEnd) {
+        readAhead = readAhead.withRelease(storedEnd);
+    }
+
     void electReadOnlyLeader(int brokerId) {
         setLeader(brokerId, true);
     }
@@ -215,11 +232,14 @@ final class PartitionChange {
             setLeader(leaderId, readOnly);
             recovery = null;
         }
-        fullyUploaded = true;
+        setFullyUploaded(true);
     }
 
     void setFullyUploaded(boolean isFullyUploaded) {
         fullyUploaded = isFullyUploaded;
+        if (isFullyUploaded) {
+            releaseReadAhead(getRemoteLog().getEndPosition());
+        }
     }
 
     /**
@@ -274,6 +294,7 @@ final class PartitionChange {
                 resetEpoch,
                 restoreReportCount,
                 suspendedDirectories,
-                recovery);
+                recovery,
+                readAhead);
     }
 }

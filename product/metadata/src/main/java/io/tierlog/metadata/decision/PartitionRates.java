@@ -66,7 +66,9 @@ public final class PartitionRates {
     private Sample computeSample(PartitionId partitionId, Partition partition, long committedOffset, long elapsedMs) {
         Sample previous = samples.get(partitionId);
         int leaderEpoch = partition.state().leaderEpoch();
-        long endOffset = Math.max(committedOffset, partition.remoteLog().endOffset());
+        long endOffset = Math.max(
+                Math.max(committedOffset, partition.state().getSkipTarget()),
+                partition.remoteLog().endOffset());
         double rate = previous == null ? 0 : previous.recordsPerSecond();
         // A recovery skips offsets, without a writable leader or together with an election.
         if (previous != null

@@ -162,7 +162,8 @@ public final class Restoration {
                 state.resetEpoch(),
                 reportCount,
                 List.of(),
-                null);
+                null,
+                state.getReadAhead());
     }
 
     /**

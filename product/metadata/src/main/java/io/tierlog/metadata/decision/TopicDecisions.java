@@ -10,6 +10,7 @@ import io.tierlog.metadata.MetadataLimits;
 import io.tierlog.metadata.MetadataRecord;
 import io.tierlog.metadata.Partition;
 import io.tierlog.metadata.PartitionState;
+import io.tierlog.metadata.ReadAhead;
 import io.tierlog.metadata.RemoteLog;
 import io.tierlog.metadata.Topic;
 import io.tierlog.metadata.TopicConfig;
@@ -263,7 +264,8 @@ final class TopicDecisions {
                 LogPosition.NO_EPOCH,
                 0,
                 List.of(),
-                null);
+                null,
+                ReadAhead.INITIAL);
     }
 
     /** Returns an unused id. Kafka reserves ids with zero high bits, and its tools read a leading dash as an option. */

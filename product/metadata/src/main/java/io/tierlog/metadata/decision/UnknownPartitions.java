@@ -6,6 +6,7 @@ import io.tierlog.metadata.MetadataImage;
 import io.tierlog.metadata.MetadataLimits;
 import io.tierlog.metadata.MetadataRecord;
 import io.tierlog.metadata.PartitionState;
+import io.tierlog.metadata.ReadAhead;
 import io.tierlog.metadata.Topic;
 import io.tierlog.metadata.TopicConfig;
 import io.tierlog.metadata.access.RestoredTopicName;
@@ -56,7 +57,8 @@ final class UnknownPartitions {
                 LogPosition.NO_EPOCH,
                 /* restoreReportCount= */ replicas.size() + 1,
                 List.of(),
-                null);
+                null,
+                ReadAhead.INITIAL);
         int knownCount = topic == null ? 0 : topic.partitions().size();
         records.add(new MetadataRecord.PartitionsAdded(
                 topicId, Collections.nCopies(partitionId.index() + 1 - knownCount, state)));

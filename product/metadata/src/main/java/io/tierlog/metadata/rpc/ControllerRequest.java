@@ -1,5 +1,6 @@
 package io.tierlog.metadata.rpc;
 
+import io.tierlog.common.EpochStart;
 import io.tierlog.common.LogPosition;
 import io.tierlog.common.OffsetRange;
 import io.tierlog.common.PartitionId;
@@ -86,6 +87,15 @@ public sealed interface ControllerRequest<R> {
     /** Moves leadership to another ISR member that has sent a heartbeat recently; rejected if there is none. */
     record ResignLeadership(PartitionId partitionId, int leaderEpoch) implements ControllerRequest<Done> {}
 
+    /** The position up to which the bucket has the records of a partition. */
+    record StoredEnd(PartitionId partitionId, LogPosition position) {}
+
+    /**
+     * States that no leader has served a record above these positions, and that none will before the bucket has a later one. That stays
+     * true after the sender's leadership, so it has no epoch.
+     */
+    record ReleaseReadAhead(List<StoredEnd> storedEnds) implements ControllerRequest<Done> {}
+
     /** Takes a replica with a damaged segment out of the leadership, the ISR and the eligible set. */
     record WithdrawReplica(PartitionId partitionId, int leaderEpoch, int brokerId) implements ControllerRequest<Done> {}
 
@@ -94,6 +104,7 @@ public sealed interface ControllerRequest<R> {
      * following. Reports are input to an election and are not stored; the replica repeats them while the state lasts.
      * A broker also reports a log that the assignment does not give it.
      *
+     * @param epochs the latest epochs that have records, from the last uploaded one on, and that of the last marker
      * @param recoverableEndOffset the exclusive end of the intact records that continue the remote chain
      * @param provenEndOffset the offset from which a leader that a restore has no record of may have replaced them
      * @param damaged a segment above the remote end offset is damaged
@@ -104,6 +115,7 @@ public sealed interface ControllerRequest<R> {
             int brokerId,
             long brokerEpoch,
             LogPosition position,
+            List<EpochStart> epochs,
             long recoverableEndOffset,
             long provenEndOffset,
             boolean damaged)
@@ -115,8 +127,8 @@ public sealed interface ControllerRequest<R> {
      */
     record ReportCommittedLogs(List<MetadataRecord.CommittedLogEntry> entries) implements ControllerRequest<Done> {}
 
-    /** Records the epochs of new leaders at once. An entry whose last epoch is not the current leader epoch is ignored. */
-    record RecordEpochStarts(List<MetadataRecord.CommittedLogEntry> entries) implements ControllerRequest<Done> {}
+    /** Records the epochs of new leaders, or high watermarks, at once. An entry with the epochs of a replaced leader is ignored. */
+    record RecordCommittedLogs(List<MetadataRecord.CommittedLogEntry> entries) implements ControllerRequest<Done> {}
 
     /** Changes nothing. Rejected if the partition has a writable leader. */
     record DescribeCopies(PartitionId partitionId) implements ControllerRequest<PartitionCopies> {}

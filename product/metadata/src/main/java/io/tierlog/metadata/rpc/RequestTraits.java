@@ -33,9 +33,10 @@ import io.tierlog.metadata.rpc.ControllerRequest.PurgeTopic;
 import io.tierlog.metadata.rpc.ControllerRequest.ReadBarrier;
 import io.tierlog.metadata.rpc.ControllerRequest.ReassignPartition;
 import io.tierlog.metadata.rpc.ControllerRequest.RecordActions;
-import io.tierlog.metadata.rpc.ControllerRequest.RecordEpochStarts;
+import io.tierlog.metadata.rpc.ControllerRequest.RecordCommittedLogs;
 import io.tierlog.metadata.rpc.ControllerRequest.RecoverPartition;
 import io.tierlog.metadata.rpc.ControllerRequest.RegisterTailStream;
+import io.tierlog.metadata.rpc.ControllerRequest.ReleaseReadAhead;
 import io.tierlog.metadata.rpc.ControllerRequest.ReplaceSegments;
 import io.tierlog.metadata.rpc.ControllerRequest.ReportCommittedLogs;
 import io.tierlog.metadata.rpc.ControllerRequest.ReportLog;
@@ -104,7 +105,8 @@ public record RequestTraits(
             case Attributed<?> attributed ->
                 fromRequest(attributed.request()).withPriority(ProposalPriority.ADMINISTRATION);
 
-            case AlterPartition _, ResignLeadership _, RecordEpochStarts _, ReportLog _ -> FAILOVER;
+            case AlterPartition _, ResignLeadership _, ReleaseReadAhead _, RecordCommittedLogs _, ReportLog _ ->
+                FAILOVER;
 
             case BeginUpload _, AbortUpload _, CommitSegment _, CommitPage _ -> TIERING;
             case ExpireSegments _ -> TIERING.withQueuedDeletions();

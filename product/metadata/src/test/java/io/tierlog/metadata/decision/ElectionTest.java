@@ -100,12 +100,12 @@ class ElectionTest {
         assertThat(getState().hasWritableLeader()).isFalse();
         assertRefused(
                 Errors.FENCED_LEADER_EPOCH,
-                () -> cluster.sendRequest(
-                        new ReportLog(partition, 0, 2, cluster.getBrokerEpoch(2), LogPosition.EMPTY, 0, 0, false)));
+                () -> cluster.sendRequest(new ReportLog(
+                        partition, 0, 2, cluster.getBrokerEpoch(2), LogPosition.EMPTY, List.of(), 0, 0, false)));
         assertRefused(
                 Errors.STALE_BROKER_EPOCH,
-                () -> cluster.sendRequest(
-                        new ReportLog(partition, getState().leaderEpoch(), 2, 1, LogPosition.EMPTY, 0, 0, false)));
+                () -> cluster.sendRequest(new ReportLog(
+                        partition, getState().leaderEpoch(), 2, 1, LogPosition.EMPTY, List.of(), 0, 0, false)));
     }
 
     @Test

@@ -194,6 +194,7 @@ final class TestCluster {
                 brokerId,
                 getBrokerEpoch(brokerId),
                 new LogPosition(epoch, endOffset),
+                List.of(),
                 endOffset,
                 endOffset,
                 false));

@@ -97,7 +97,7 @@ public final class CommittedLogReporter {
                     Runnable notifyLeaders =
                             () -> reports.forEach(start -> start.onAnswered().run());
                     loop.handleCompletion(
-                            controller.sendRequest(new ControllerRequest.RecordEpochStarts(reports.stream()
+                            controller.sendRequest(new ControllerRequest.RecordCommittedLogs(reports.stream()
                                     .map(EpochStartReport::entry)
                                     .toList())),
                             _ -> notifyLeaders.run(),

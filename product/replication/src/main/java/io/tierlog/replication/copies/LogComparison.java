@@ -30,6 +30,8 @@ public record LogComparison(LocalLog log, Partition partition, CommittedLog comm
                 brokerId,
                 brokerEpoch,
                 new LogPosition(log.getLastEpoch(), log.getEndOffset()),
+                CommittedLog.fromMarkers(log.getEpochs(), remoteEndOffset - 1, LogPosition.EMPTY)
+                        .epochs(),
                 findContinuationEndOffset(),
                 findProvenEndOffset(),
                 log.getSegments().stream()

@@ -277,7 +277,7 @@ final class FollowerStream implements ConnectionHandler {
                 }
             }
             case PullProtocol.HIGH_WATERMARK -> handleHighWatermark(received, follower);
-            case PullProtocol.WITNESSED_OFFSET -> handleWitnessedOffset(received, follower);
+
             case PullProtocol.EPOCH_MARKER -> handleEpochMarker(received, follower);
             case PullProtocol.TRUNCATE -> handleTruncate(received, follower);
             case PullProtocol.RESET -> handleReset(received, follower);
@@ -331,15 +331,10 @@ final class FollowerStream implements ConnectionHandler {
 
     private static void handleHighWatermark(ByteBuf received, @Nullable PartitionFollower follower) {
         long highWatermark = received.readLong();
+        long visibleEndOffset = received.readLong();
+        long stableEndOffset = received.readLong();
         if (follower != null) {
-            follower.advanceHighWatermark(highWatermark);
-        }
-    }
-
-    private static void handleWitnessedOffset(ByteBuf received, @Nullable PartitionFollower follower) {
-        long offset = received.readLong();
-        if (follower != null) {
-            follower.advanceWitnessedEndOffset(offset);
+            follower.advanceWatermarks(highWatermark, visibleEndOffset, stableEndOffset);
         }
     }
 

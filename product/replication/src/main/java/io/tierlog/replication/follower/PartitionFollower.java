@@ -130,31 +130,17 @@ public final class PartitionFollower {
         log.addLeaderBlock(SharedBlock.copyBlock(startOffset, block));
     }
 
-    void advanceHighWatermark(long leaderHighWatermark) {
+    void advanceWatermarks(long leaderHighWatermark, long visibleEndOffset, long stableEndOffset) {
         accepted = true;
         log.advanceHighWatermark(Math.min(leaderHighWatermark, log.getEndOffset()));
-        replica.onCommitted();
-    }
-
-    void advanceWitnessedEndOffset(long offset) {
-        log.advanceWitnessedEndOffset(offset);
+        log.advanceReadLimits(visibleEndOffset, stableEndOffset);
         replica.onCommitted();
     }
 
     void truncateLog(LogPosition leaderEpochEnd) {
         LogPosition position = EpochHistory.findTruncationPosition(
                 log.getEpochs(), log.getStartOffset(), log.getEndOffset(), leaderEpochEnd);
-        if (position.endOffset() < log.getHighWatermark()) {
-            // Only more disk faults than the minimum ISR size tolerates lead here. This may be the last copy.
-            LOG.error(
-                    "Keeping the log of partition={}: the leader (leaderEpoch={}) lacks the committed offsets [{}, {})",
-                    log.getPartitionId(),
-                    leaderEpoch,
-                    position.endOffset(),
-                    log.getHighWatermark());
-            replica.restartRoleLater();
-            return;
-        }
+
         LOG.debug("Truncating partition={} from {} to {}", log.getPartitionId(), getEndPosition(), position);
         replica.truncateLog(position);
     }

@@ -3,6 +3,7 @@ package io.tierlog.replication.leader;
 import io.netty.buffer.ByteBuf;
 import io.tierlog.common.LogPosition;
 import io.tierlog.common.RequestException;
+import io.tierlog.common.format.RecordBatches;
 import io.tierlog.metadata.BrokerRegistration;
 import io.tierlog.metadata.Partition;
 import io.tierlog.metadata.PartitionState;
@@ -242,8 +243,13 @@ public final class PartitionLeader implements Leadership {
         return !confirmations.isEmpty() && confirmations.getLast().probe() > probe;
     }
 
+    /** Appends the epoch marker, and an empty batch up to the skip target if the log ends below it. The log store has capacity for that. */
     public void startEpoch() {
         log.appendEpochMarker(leaderEpoch);
+        long skipCount = commitState.getState().getSkipTarget() - log.getEndOffset();
+        if (skipCount > 0) {
+            log.appendAsLeader(RecordBatches.createEmptyBatch(log.getEndOffset(), Math.toIntExact(skipCount)));
+        }
         // Only committed records are uploaded, and a restart may have left the high watermark below them.
         log.advanceHighWatermark(remoteEndOffset);
         recordEpochStart();
@@ -371,7 +377,7 @@ public final class PartitionLeader implements Leadership {
         completeConfirmations();
     }
 
-    /** Passes {@link LocalLog#getWitnessedEndOffset} to the followers, with the high watermark. */
+    /** Passes the high watermark and the read limits of the log to the followers. */
     public void offerWatermarks() {
         forEachLink(FollowerLink::offerHighWatermark);
     }

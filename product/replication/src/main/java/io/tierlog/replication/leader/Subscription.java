@@ -42,7 +42,7 @@ final class Subscription implements FollowerLink {
     private int sentEpoch;
     private long sentOffset;
     private long sentHighWatermark = -1;
-    private long sentWitnessedOffset;
+
     /** Whether the subscription is in one of the stream's queues for entries, or is reading the disk. */
     private boolean entriesQueued;
 
@@ -210,20 +210,14 @@ final class Subscription implements FollowerLink {
 
     void writeHighWatermark() {
         highWatermarkQueued = false;
-        long highWatermark = log.getHighWatermark();
-        if (!ended && highWatermark != sentHighWatermark) {
-            sentHighWatermark = highWatermark;
+        if (!ended) {
+            sentHighWatermark = log.getHighWatermark();
             stream.getFrame()
                     .writeByte(PullProtocol.HIGH_WATERMARK)
                     .writeInt(handle)
-                    .writeLong(highWatermark);
-        }
-        if (!ended && log.getWitnessedEndOffset() > sentWitnessedOffset) {
-            sentWitnessedOffset = log.getWitnessedEndOffset();
-            stream.getFrame()
-                    .writeByte(PullProtocol.WITNESSED_OFFSET)
-                    .writeInt(handle)
-                    .writeLong(sentWitnessedOffset);
+                    .writeLong(sentHighWatermark)
+                    .writeLong(log.getVisibleEndOffset())
+                    .writeLong(log.getStableEndOffset());
         }
     }
 

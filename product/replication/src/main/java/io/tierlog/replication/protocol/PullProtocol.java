@@ -34,7 +34,7 @@ public final class PullProtocol {
     public static final byte EPOCH_MARKER = 13;
     /** Leader: handle, whether the first batch starts a segment, size, batches. */
     public static final byte BATCHES = 14;
-    /** Leader: handle, high watermark. The first one confirms that the follower's log is a prefix of the leader's. */
+    /** Leader: handle, high watermark, visible end offset, stable end offset. The first one confirms that the follower's log is a prefix of the leader's. */
     public static final byte HIGH_WATERMARK = 15;
     /** Leader: probe number, which the next pull returns. */
     public static final byte PROBE = 16;
@@ -50,9 +50,6 @@ public final class PullProtocol {
 
     /** Leader: a producer's rate depends on the commit of the preceding batches, so their sync does not wait for the interval. */
     public static final byte SYNC = 20;
-
-    /** Leader: handle, the offset up to which the bucket or the metadata log shows the commits. Sent only for {@code remote.ack.enable}. */
-    public static final byte WITNESSED_OFFSET = 21;
 
     /** The bytes that a leader may send ahead of the follower's appends. */
     public static final int WINDOW_BYTES = 16 << 20;
@@ -101,7 +98,7 @@ public final class PullProtocol {
                     case EPOCH_MARKER, PROBE -> 8;
                     case BATCHES -> 9;
                     case BLOCK -> 13;
-                    case HIGH_WATERMARK, WITNESSED_OFFSET -> 12;
+                    case HIGH_WATERMARK -> 28;
                     default -> throw createUnexpectedTypeException(type);
                 });
         return type;

@@ -9,6 +9,7 @@ import io.tierlog.common.PartitionId;
 import io.tierlog.metadata.BrokerRegistration;
 import io.tierlog.metadata.DemotionCause;
 import io.tierlog.metadata.PartitionState;
+import io.tierlog.metadata.ReadAhead;
 import io.tierlog.storage.SharedBlock;
 import java.util.HashMap;
 import java.util.List;
@@ -360,7 +361,8 @@ class CommitStateTest {
                 LogPosition.NO_EPOCH,
                 0,
                 List.of(),
-                null);
+                null,
+                ReadAhead.INITIAL);
     }
 
     private static final class FakeLink implements FollowerLink {

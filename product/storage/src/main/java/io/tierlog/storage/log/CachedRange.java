@@ -59,6 +59,11 @@ final class CachedRange implements TailRange {
     }
 
     @Override
+    public boolean startsWithEmptyBatch() {
+        return RecordBatches.getRecordCount(buffer, ring.getIndex(index.getPosition(startEntry))) == 0;
+    }
+
+    @Override
     public void copyTo(ByteBuf destination) {
         destination.ensureWritable(sizeBytes);
         for (int entry = startEntry; entry < endEntry; entry++) {

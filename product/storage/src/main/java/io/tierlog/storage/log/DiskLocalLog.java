@@ -71,7 +71,8 @@ final class DiskLocalLog implements LocalLog, SegmentAccess.ReadableLog, LogOwne
     /** The high watermark in the last WAL record of this process. */
     private long writtenHighWatermark;
 
-    private long witnessedEndOffset;
+    private long visibleEndOffset;
+    private long stableEndOffset;
 
     DiskLocalLog(
             StorageConfig config,
@@ -170,13 +171,21 @@ final class DiskLocalLog implements LocalLog, SegmentAccess.ReadableLog, LogOwne
     }
 
     @Override
-    public long getWitnessedEndOffset() {
-        return witnessedEndOffset;
+    public long getVisibleEndOffset() {
+        return visibleEndOffset;
     }
 
     @Override
-    public void advanceWitnessedEndOffset(long offset) {
-        witnessedEndOffset = Math.max(witnessedEndOffset, offset);
+    public long getStableEndOffset() {
+        return stableEndOffset;
+    }
+
+    @Override
+    public boolean advanceReadLimits(long newVisibleEndOffset, long newStableEndOffset) {
+        long previousSum = visibleEndOffset + stableEndOffset;
+        visibleEndOffset = Math.max(visibleEndOffset, Math.min(newVisibleEndOffset, state.getHighWatermark()));
+        stableEndOffset = Math.max(stableEndOffset, Math.min(newStableEndOffset, state.getHighWatermark()));
+        return visibleEndOffset + stableEndOffset > previousSum;
     }
 
     @Override
@@ -588,6 +597,8 @@ final class DiskLocalLog implements LocalLog, SegmentAccess.ReadableLog, LogOwne
 
     private void cutTailIndex(long offset) {
         ledEpoch = LogPosition.NO_EPOCH;
+        visibleEndOffset = Math.min(visibleEndOffset, offset);
+        stableEndOffset = Math.min(stableEndOffset, offset);
         flusher.flushLog(this);
         tailIndex.truncateAt(offset);
     }

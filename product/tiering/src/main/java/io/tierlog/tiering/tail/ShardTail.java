@@ -32,7 +32,7 @@ public final class ShardTail {
 
     private final Set<TailCursor> urgentCursors = new LinkedHashSet<>();
     private MetadataImage image = MetadataImage.EMPTY;
-    private long waitingBytes;
+
     private volatile OptionalLong oldestCommitNanos = OptionalLong.empty();
 
     ShardTail(EventLoop loop, TailUploader uploader, TailResources resources, ControllerClient controller) {
@@ -43,36 +43,16 @@ public final class ShardTail {
     }
 
     /** Passes each new image, before the changes of single partitions. */
-    @SuppressWarnings("ReferenceEquality") // Unchanged parts of an image keep their identity.
     public void updateImage(MetadataImage newImage) {
-        boolean hasNewCommits = newImage.committedLogs() != image.committedLogs();
         image = newImage;
-        if (hasNewCommits) {
-            updateWitnessedOffsets();
-        }
     }
 
-    /**
-     * Starts to upload the tail of a new leader. {@code segmentCloser} closes the segment below its argument, if that is open, and
-     * {@code witnessListener} runs when {@link LocalLog#getWitnessedEndOffset} has increased.
-     */
+    /** Starts to upload the tail of a new leader. {@code segmentCloser} closes the segment below its argument, if that is open. */
     public TailCursor openCursor(
-            LocalLog log,
-            int leaderEpoch,
-            RemoteLog remoteLog,
-            CommitAge commitAge,
-            LongConsumer segmentCloser,
-            Runnable witnessListener) {
+            LocalLog log, int leaderEpoch, RemoteLog remoteLog, CommitAge commitAge, LongConsumer segmentCloser) {
         LogPosition confirmedEnd = getConfirmedEnd(log.getPartitionId());
         TailCursor cursor = new TailCursor(
-                this,
-                log,
-                leaderEpoch,
-                remoteLog,
-                confirmedEnd,
-                segmentCloser,
-                witnessListener,
-                confirmations.requireRound());
+                this, log, leaderEpoch, remoteLog, confirmedEnd, segmentCloser, confirmations.requireRound());
         cursors.add(cursor);
         unpublishedCursors.add(cursor);
         cursor.recordCommit(commitAge.computeAgeNanos());
@@ -104,11 +84,6 @@ public final class ShardTail {
                 : image.clusterTimeMs() - committed.backlogTimeMs();
     }
 
-    /** Returns the high watermark in the metadata log. */
-    long getCommittedEndOffset(PartitionId partitionId) {
-        return image.getCommittedLog(partitionId).endOffset();
-    }
-
     private LogPosition getConfirmedEnd(PartitionId partitionId) {
         return image.tail().confirmedEnds().getOrDefault(partitionId, LogPosition.EMPTY);
     }
@@ -130,11 +105,6 @@ public final class ShardTail {
         if (urgentCursors.add(cursor) && urgentCursors.size() == 1) {
             uploader.requestCollection(true);
         }
-    }
-
-    long changeWaitingBytes(long changeBytes) {
-        waitingBytes += changeBytes;
-        return waitingBytes;
     }
 
     TailUploader getUploader() {
@@ -167,8 +137,7 @@ public final class ShardTail {
         urgentCursors.clear();
         if (!urgentOnly) {
             updateCommitMarks();
-            // An upload becomes overdue without any event.
-            updateWitnessedOffsets();
+
             queue.addAll(activeCursors);
         }
         return new TailCollection(loop, resources, queue, maxBytes, this::deferCursor).collectBlocks();
@@ -197,10 +166,6 @@ public final class ShardTail {
         if (activeCursors.contains(cursor)) {
             activeCursors.addLast(cursor);
         }
-    }
-
-    private void updateWitnessedOffsets() {
-        List.copyOf(activeCursors).forEach(TailCursor::updateWitnessedOffset);
     }
 
     private void updateCommitMarks() {

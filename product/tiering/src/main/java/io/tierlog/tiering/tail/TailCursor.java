@@ -19,9 +19,6 @@ public final class TailCursor {
 
     private static final long SESSION_TIMEOUT_NANOS = Duration.ofSeconds(3).toNanos();
 
-    /** Until a commit has been missing from the bucket for this long, fetches wait for its upload. */
-    private static final long MAX_UPLOAD_WAIT_NANOS = Duration.ofSeconds(5).toNanos();
-
     /** The records below {@code endOffset} that no earlier mark has were committed at or after {@code commitNanos}. */
     private record CommitMark(long endOffset, long commitNanos) {}
 
@@ -29,12 +26,14 @@ public final class TailCursor {
     private final LocalLog log;
     private final int leaderEpoch;
     private final LongConsumer segmentCloser;
-    private final Runnable witnessListener;
-    private final long openNanos;
+
     private final ArrayDeque<CommitMark> marks = new ArrayDeque<>(0);
     private Runnable listener = () -> {};
     private RemoteLog remoteLog;
     private boolean remoteAckEnabled;
+
+    /** Whether any answer of this leader has depended on the bucket. */
+    private boolean isBucketRequired;
 
     /** The records below it are in segment objects, or in tail objects that the store has confirmed. */
     private long storedEndOffset;
@@ -48,7 +47,6 @@ public final class TailCursor {
     /** Since when a large backlog has been left to the segment uploads without a controller session. */
     private OptionalLong sessionLossNanos = OptionalLong.empty();
 
-    private boolean hasWaitedForUpload;
     private boolean hasUnmarkedCommit;
     private long unmarkedCommitNanos;
     private boolean closed;
@@ -60,16 +58,15 @@ public final class TailCursor {
             RemoteLog remoteLog,
             LogPosition confirmedEnd,
             LongConsumer segmentCloser,
-            Runnable witnessListener,
             long requiredRound) {
         this.shard = shard;
         this.log = log;
         this.leaderEpoch = leaderEpoch;
         this.remoteLog = remoteLog;
         this.segmentCloser = segmentCloser;
-        this.witnessListener = witnessListener;
+
         this.requiredRound = requiredRound;
-        this.openNanos = shard.getMonotonicNanos();
+
         // After an unnoticed rollback of every disk, this log may have other records below the confirmed end.
         LocalSegment segment = log.findSegment(confirmedEnd.endOffset() - 1);
         boolean isInLog = segment != null && segment.getEpoch() == confirmedEnd.epoch();
@@ -77,7 +74,7 @@ public final class TailCursor {
         this.collectedEndOffset = storedEndOffset;
     }
 
-    /** Sets the task that runs whenever {@link #isInBucket} may hold for more offsets. */
+    /** Sets the task that runs whenever {@link #getStoredEndOffset} or {@link #isRestorable} may have changed. */
     public void setListener(Runnable newListener) {
         listener = newListener;
     }
@@ -85,7 +82,7 @@ public final class TailCursor {
     /** Reports a higher high watermark. It is on the hot path. */
     public void onCommitted() {
         recordCommit(0);
-        requestUploadForFetches();
+        requestUploadForReads();
     }
 
     void recordCommit(long ageNanos) {
@@ -104,29 +101,35 @@ public final class TailCursor {
         if (maySkipUploads || (isRemoteAckEnabled && !remoteAckEnabled)) {
             requiredRound = shard.requireSnapshot(this);
         }
-        if (isRemoteAckEnabled) {
-            shard.getUploader().getWriteCheck().requirePass();
-        }
+        isBucketRequired |= isRemoteAckEnabled;
         remoteLog = newRemoteLog;
         remoteAckEnabled = isRemoteAckEnabled;
         confirmOffsets(newRemoteLog.endOffset());
-        updateWitnessedOffset();
     }
 
-    /** Returns whether the records below {@code endOffset} survive the loss of every disk, those of the controllers included. */
-    public boolean isInBucket(long endOffset) {
-        return shard.getUploader().getWriteCheck().requirePass() && isStored(endOffset);
+    /** Returns the exclusive end of the records that the bucket is known to have. */
+    public long getStoredEndOffset() {
+        return storedEndOffset;
     }
 
-    /** Starts the upload of the committed records at once, because an acknowledgement waits for it. */
+    /**
+     * Returns whether the stored records survive the loss of every disk, those of the controllers included: the bucket's snapshots
+     * have the partition's metadata, and the store enforces seals. It is false until {@link #requireBucket}.
+     */
+    public boolean isRestorable() {
+        return isBucketRequired && shard.getUploader().getWriteCheck().requirePass() && isPublished();
+    }
+
+    /** Reports that an answer depends on the bucket, even if the topic lacks {@code remote.ack.enable}. */
+    public void requireBucket() {
+        isBucketRequired = true;
+    }
+
+    /** Starts the upload of the committed records at once, because a client waits for it. */
     public void requestUpload() {
-        hasWaitedForUpload = true;
-        shard.requestUpload(this);
-    }
-
-    /** Changes and returns the bytes of the requests that wait for the bucket, in all partitions of the shard. */
-    public long changeWaitingBytes(long changeBytes) {
-        return shard.changeWaitingBytes(changeBytes);
+        if (hasCollectableRecords()) {
+            shard.requestUpload(this);
+        }
     }
 
     /** Returns why no acknowledgement can wait for the bucket at present, or null. */
@@ -187,7 +190,7 @@ public final class TailCursor {
      * clients wait ends that after {@link #SESSION_TIMEOUT_NANOS} without a session.
      */
     boolean awaitsSegmentUploads(long nowNanos) {
-        if (!hasWaitedForUpload || shard.getUploader().hasControllerSession()) {
+        if (!isBucketRequired || shard.getUploader().hasControllerSession()) {
             sessionLossNanos = OptionalLong.empty();
             return true;
         }
@@ -212,43 +215,14 @@ public final class TailCursor {
 
     void notifyListener() {
         if (!closed) {
-            updateWitnessedOffset();
-            requestUploadForFetches();
+            requestUploadForReads();
             listener.run();
         }
     }
 
-    /**
-     * Fetches go on while either the bucket or the metadata log is unavailable. The metadata log keeps only the offset, and not
-     * the record, so it suffices only while the uploads are overdue.
-     */
-    void updateWitnessedOffset() {
-        if (!remoteAckEnabled) {
-            return;
-        }
-        long committedEndOffset = shard.getCommittedEndOffset(log.getPartitionId());
-        long offset = Math.max(
-                isUploadOverdue() ? committedEndOffset : Math.min(committedEndOffset, storedEndOffset),
-                isInBucket(storedEndOffset) ? storedEndOffset : 0);
-        if (offset > log.getWitnessedEndOffset()) {
-            log.advanceWitnessedEndOffset(offset);
-            witnessListener.run();
-        }
-    }
-
-    /** Counts only this leadership: an earlier commit may be stored without a report, or have had no leader to upload it. */
-    private boolean isUploadOverdue() {
-        for (CommitMark mark : marks) {
-            if (!isStored(mark.endOffset())) {
-                long nowNanos = shard.getMonotonicNanos();
-                return Math.min(nowNanos - mark.commitNanos(), nowNanos - openNanos) >= MAX_UPLOAD_WAIT_NANOS;
-            }
-        }
-        return false;
-    }
-
-    private void requestUploadForFetches() {
-        if (remoteAckEnabled && hasCollectableRecords()) {
+    /** Consumers of such a topic wait for the bucket too, also for {@code acks=1} records. */
+    private void requestUploadForReads() {
+        if (remoteAckEnabled) {
             requestUpload();
         }
     }

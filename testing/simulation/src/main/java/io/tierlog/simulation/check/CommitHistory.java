@@ -5,11 +5,14 @@ import io.tierlog.common.OffsetRange;
 import io.tierlog.metadata.RemoteLog;
 import io.tierlog.storage.LocalLog;
 import io.tierlog.storage.LocalSegment;
+import io.tierlog.storage.TailRange;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.TreeMap;
 
 /** What the replicas of one partition have committed and when, read from their high watermarks after every event. */
@@ -20,6 +23,10 @@ public final class CommitHistory {
     /** The metadata drops a gap below the log start offset, possibly before a response across it arrives. */
     private final List<OffsetRange> gaps = new ArrayList<>();
 
+    /** The offsets of the empty batch with which each epoch began, if it did. */
+    private final Map<Integer, Optional<OffsetRange>> skipsByEpoch = new HashMap<>();
+
+    private final NavigableMap<Long, Long> committedSkipEnds = new TreeMap<>();
     private long endOffset;
     private long deletedEndOffset;
     private long hiddenEndOffset;
@@ -32,6 +39,7 @@ public final class CommitHistory {
 
     /** Records the offsets by which the high watermark of {@code log} exceeds {@link #getEndOffset}. */
     public void observeLog(LocalLog log, long nowNanos) {
+        observeSkip(log);
         long highWatermark = log.getHighWatermark();
         if (highWatermark <= endOffset) {
             return;
@@ -39,6 +47,10 @@ public final class CommitHistory {
         for (EpochStart epochMarker : log.getEpochs()) {
             if (epochMarker.startOffset() < highWatermark) {
                 epochsByStartOffset.put(Math.max(epochMarker.startOffset(), endOffset), epochMarker.epoch());
+                skipsByEpoch
+                        .getOrDefault(epochMarker.epoch(), Optional.empty())
+                        .filter(skip -> skip.endOffset() > endOffset && hasBatchOf(log, epochMarker))
+                        .ifPresent(skip -> committedSkipEnds.put(skip.startOffset(), skip.endOffset()));
             }
         }
         for (LocalSegment segment : log.getSegments().reversed()) {
@@ -51,6 +63,33 @@ public final class CommitHistory {
         }
         commitNanosByEndOffset.put(highWatermark, nowNanos);
         endOffset = highWatermark;
+    }
+
+    /** The first batch of an epoch is in the tail cache after the event that appends it. */
+    private void observeSkip(LocalLog log) {
+        if (log.getLastEpoch() < 0 || skipsByEpoch.containsKey(log.getLastEpoch())) {
+            return;
+        }
+        long startOffset = log.getEpochs().getLast().startOffset();
+        if (startOffset < log.getEndOffset()) {
+            TailRange firstBatch = log.findTailRange(startOffset, log.getEndOffset(), 1);
+            skipsByEpoch.put(
+                    log.getLastEpoch(),
+                    firstBatch != null && firstBatch.startsWithEmptyBatch()
+                            ? Optional.of(new OffsetRange(startOffset, firstBatch.getEndOffset()))
+                            : Optional.empty());
+        }
+    }
+
+    private static boolean hasBatchOf(LocalLog log, EpochStart epochMarker) {
+        LocalSegment segment = log.findSegment(epochMarker.startOffset());
+        return segment != null && segment.getEpoch() == epochMarker.epoch();
+    }
+
+    /** Returns the first offset at or after {@code offset} that no committed empty batch of an election has taken. */
+    public long passSkips(long offset) {
+        Map.Entry<Long, Long> skip = committedSkipEnds.floorEntry(offset);
+        return skip != null && offset < skip.getValue() ? passSkips(skip.getValue()) : offset;
     }
 
     /** Returns the highest log start offset that the metadata has had; a restore may lower the current one. */
@@ -80,11 +119,11 @@ public final class CommitHistory {
         return Collections.unmodifiableList(gaps);
     }
 
-    /** Returns the first offset at or after {@code offset} that is in no gap. */
+    /** Returns the first offset at or after {@code offset} that is in no gap and no skip. */
     public long skipGaps(long offset) {
-        long nextOffset = offset;
+        long nextOffset = passSkips(offset);
         for (OffsetRange gap : gaps) {
-            nextOffset = gap.containsOffset(nextOffset) ? gap.endOffset() : nextOffset;
+            nextOffset = gap.containsOffset(nextOffset) ? passSkips(gap.endOffset()) : nextOffset;
         }
         return nextOffset;
     }
@@ -119,7 +158,7 @@ public final class CommitHistory {
     }
 
     /** Returns the epoch of the committed record at {@code offset}, or -1. */
-    private int getEpoch(long offset) {
+    int getEpoch(long offset) {
         Map.Entry<Long, Integer> entry = epochsByStartOffset.floorEntry(offset);
         return offset < endOffset && entry != null ? entry.getValue() : -1;
     }

@@ -99,10 +99,13 @@ public final class CompactionCheck {
         return recordsByObjectKey.containsKey(objectKey);
     }
 
-    /** Returns whether a checked compaction has at some time removed every offset of {@code [startOffset, endOffset)}. */
+    /** Returns whether a checked compaction has at some time removed every record of {@code [startOffset, endOffset)}. A skip has none. */
     public boolean wasRemoved(long startOffset, long endOffset) {
-        return startOffset >= endOffset
-                || removedOffsets.subSet(startOffset, endOffset).size() == endOffset - startOffset;
+        long offset = commits.passSkips(startOffset);
+        while (offset < endOffset && removedOffsets.contains(offset)) {
+            offset = commits.passSkips(offset + 1);
+        }
+        return offset >= endOffset;
     }
 
     /** Returns the removed offsets that no restore has brought back. */

@@ -2,6 +2,7 @@ package io.tierlog.simulation.check;
 
 import io.netty.buffer.ByteBuf;
 import io.tierlog.common.PartitionId;
+import io.tierlog.common.format.RecordBatches;
 import io.tierlog.common.io.EventLoop;
 import io.tierlog.common.io.NodeEnvironment;
 import io.tierlog.metadata.OpenUpload;
@@ -109,11 +110,11 @@ final class StoredRecords {
 
     private static void readSegment(LocalLog log, SegmentReader reader, long startOffset, List<StoredRecord> records) {
         try {
-            for (long offset = startOffset;
-                    offset < reader.getEndOffset();
-                    offset = records.getLast().offset() + 1) {
+            long offset = startOffset;
+            while (offset < reader.getEndOffset()) {
                 ByteBuf batches = reader.readBatches(offset, reader.getEndOffset(), Integer.MAX_VALUE / 2);
                 addBatches(log.getPartitionId(), batches.nioBuffer(), log.getHighWatermark(), records);
+                offset = RecordBatches.findEndOffset(batches);
                 batches.release();
             }
         } catch (IOException _) {
@@ -126,7 +127,7 @@ final class StoredRecords {
         try {
             for (RecordBatch batch : MemoryRecords.readableRecords(batches).batches()) {
                 batch.ensureValid();
-                LongStream.range(batch.baseOffset(), batch.nextOffset())
+                LongStream.range(batch.baseOffset(), batch.baseOffset() + batch.countOrNull())
                         .forEach(offset -> records.add(new StoredRecord(
                                 partitionId, offset, batch.partitionLeaderEpoch(), offset < highWatermark)));
             }

@@ -169,6 +169,7 @@ public final class SurvivalCheck {
     /** Records offsets inside a gap whose records must stay on a disk. */
     public void addSkippedCopies(PartitionId partitionId, OffsetRange offsets) {
         LongStream.range(offsets.startOffset(), offsets.endOffset())
+                .filter(offset -> getCommits(partitionId).passSkips(offset) == offset)
                 .forEach(offset -> skippedCopies
                         .computeIfAbsent(partitionId, _ -> new TreeSet<>())
                         .add(offset));
@@ -235,13 +236,13 @@ public final class SurvivalCheck {
                     .filter(stored -> stored.partitionId().equals(partitionId)
                             && commits.isCommitted(stored.offset(), stored.epoch()))
                     .collect(Collectors.toMap(StoredRecord::offset, StoredRecord::proven, Boolean::logicalOr));
-            long offset = partition.remoteLog().endOffset();
+            long offset = commits.passSkips(partition.remoteLog().endOffset());
             while (provenByOffset.getOrDefault(offset, false)) {
-                offset++;
+                offset = commits.passSkips(offset + 1);
             }
             provenEndOffsets.put(partitionId, offset);
             while (provenByOffset.containsKey(offset)) {
-                offset++;
+                offset = commits.passSkips(offset + 1);
             }
             if (offset < commits.getEndOffset()) {
                 lostOffsets.put(partitionId, offset);

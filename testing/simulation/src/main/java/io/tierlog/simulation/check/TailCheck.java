@@ -3,6 +3,7 @@ package io.tierlog.simulation.check;
 import io.netty.buffer.Unpooled;
 import io.tierlog.common.OffsetRange;
 import io.tierlog.common.PartitionId;
+import io.tierlog.metadata.ReadAhead;
 import io.tierlog.metadata.RemoteLog;
 import io.tierlog.metadata.RemoteSegment;
 import io.tierlog.metadata.TailExtent;
@@ -54,6 +55,24 @@ public final class TailCheck {
             throw new AssertionError(
                     "Early acknowledgement: endOffset=%d is acknowledged, but the bucket ends at offset=%d with gaps=%s (partition=%s)"
                             .formatted(endOffset, storedEndOffset, commits.getGaps(), partitionId));
+        }
+    }
+
+    /**
+     * Checks a response with the offsets below {@code endOffset} of a topic with {@code remote.ack.enable}. The bucket must have them,
+     * unless {@code read_uncommitted} got them within the margin above a stored record of their own epoch.
+     */
+    public void checkRead(PartitionId partitionId, CommitHistory commits, long endOffset, boolean readCommitted) {
+        long storedEndOffset = Math.max(
+                findStoredEndOffset(partitionId, commits, listExtents(partitionId)), commits.getHiddenEndOffset());
+        if (endOffset > storedEndOffset
+                && !hasAcceptedDamage
+                && (readCommitted
+                        || endOffset > storedEndOffset + ReadAhead.MARGIN
+                        || commits.getEpoch(storedEndOffset - 1) != commits.getEpoch(endOffset - 1))) {
+            throw new AssertionError(
+                    "Early read: endOffset=%d was served with readCommitted=%s, but the bucket ends at offset=%d (partition=%s)"
+                            .formatted(endOffset, readCommitted, storedEndOffset, partitionId));
         }
     }
 

@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 import org.apache.kafka.common.record.internal.ControlRecordType;
 import org.apache.kafka.common.record.internal.MemoryRecords;
@@ -28,6 +29,7 @@ final class CommittedConsumer {
     private final TransactionHistory history;
     private final PartitionId partitionId;
     private final Map<TransactionHistory.Position, Long> visibleRecords;
+    private LongConsumer readListener = _ -> {};
     private long nextOffset;
     private boolean running;
     private boolean fetching;
@@ -42,6 +44,11 @@ final class CommittedConsumer {
         this.history = history;
         this.partitionId = partitionId;
         this.visibleRecords = visibleRecords;
+    }
+
+    /** Sets the check of the exclusive end offset of each response. */
+    void setReadListener(LongConsumer listener) {
+        readListener = listener;
     }
 
     void setRunning(boolean isRunning) {
@@ -128,5 +135,6 @@ final class CommittedConsumer {
             }
             nextOffset = batch.nextOffset();
         }
+        readListener.accept(nextOffset);
     }
 }

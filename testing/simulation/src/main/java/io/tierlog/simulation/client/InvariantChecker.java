@@ -7,6 +7,7 @@ import io.tierlog.metadata.MetadataImage;
 import io.tierlog.metadata.OpenUpload;
 import io.tierlog.metadata.Partition;
 import io.tierlog.metadata.PartitionState;
+import io.tierlog.metadata.ReadAhead;
 import io.tierlog.metadata.RemoteLog;
 import io.tierlog.metadata.RemoteSegment;
 import io.tierlog.metadata.Topic;
@@ -47,8 +48,10 @@ public final class InvariantChecker {
         private final CompactionCheck compaction;
         private long checkedOffset;
 
-        /** The highest committed offset of the earlier images, which a restore can lack. */
-        private long witnessedEndOffset;
+        /** The highest end offsets of the reads that have been compared with the bucket. */
+        private long checkedReadOffset;
+
+        private long checkedCommittedReadOffset;
 
         /** The highest end offset that was acknowledged with {@code remote.ack.enable}. */
         private long acknowledgedEndOffset;
@@ -100,6 +103,20 @@ public final class InvariantChecker {
             }
         });
         return observation;
+    }
+
+    /** Checks that a fetch or a latest offset may show the offsets below {@code endOffset}. */
+    public void checkRead(PartitionId partitionId, long endOffset, boolean readCommitted) {
+        checkCommitted(partitionId, endOffset);
+        Observation observation = Objects.requireNonNull(observations.get(partitionId));
+        long checkedOffset = readCommitted ? observation.checkedCommittedReadOffset : observation.checkedReadOffset;
+        if (endOffset > checkedOffset
+                && cluster.getImage().getPartition(partitionId) != null
+                && hasRemoteAck(observation)) {
+            tailCheck.checkRead(partitionId, observation.commits, endOffset, readCommitted);
+            observation.checkedReadOffset = Math.max(observation.checkedReadOffset, endOffset);
+            observation.checkedCommittedReadOffset = readCommitted ? endOffset : observation.checkedCommittedReadOffset;
+        }
     }
 
     /** Checks that a client's response for the offsets below {@code endOffset} is committed. */
@@ -232,10 +249,6 @@ public final class InvariantChecker {
             observation.partition = partition;
             if (image != checkedImage) {
                 observation.config = getConfig(observation);
-                observation.witnessedEndOffset = Math.max(
-                        observation.witnessedEndOffset,
-                        image.getCommittedLog(observation.history.getPartitionId())
-                                .endOffset());
             }
         }
         if (image != checkedImage) {
@@ -258,8 +271,8 @@ public final class InvariantChecker {
             survivalCheck.checkGaps(
                     partitionId, lostRanges, Math.max(committedEndOffset, observation.acknowledgedEndOffset));
             lostRanges.forEach(gap -> tailCheck.checkGap(partitionId, gap));
-            long observableEndOffset = hasRemoteAck(observation) ? observation.witnessedEndOffset : Long.MAX_VALUE;
-            lostRanges.forEach(gap -> observation.history.addGap(gap, observableEndOffset));
+            lostRanges.forEach(gap -> observation.history.addGap(
+                    gap, hasRemoteAck(observation) ? gap.startOffset() + ReadAhead.MARGIN : Long.MAX_VALUE));
         }
         newGaps.forEach(observation.commits::addGap);
     }

@@ -135,7 +135,7 @@ public final class OffsetProber {
             case 2 -> probeEpochEnd();
             default ->
                 listOffset(ListOffsetsRequest.LATEST_TIMESTAMP, listed -> {
-                    checker.checkCommitted(partitionId, listed.offset());
+                    checker.checkRead(partitionId, listed.offset(), false);
                     history.observeLatestOffset(listed.offset(), latestOffset);
                 });
         }

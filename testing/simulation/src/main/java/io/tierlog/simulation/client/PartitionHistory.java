@@ -57,7 +57,7 @@ public final class PartitionHistory {
             // Replicas that the recovery could not reach still serve records there.
             checkCondition(
                     unobservableRanges.stream().noneMatch(range -> range.containsOffset(offset)),
-                    "A client got offset=%d inside a gap, above the committed offset in the metadata",
+                    "A client got offset=%d inside a gap, beyond the margin above the bucket",
                     offset);
             long knownRecordId = lostRecordIdsByOffset.computeIfAbsent(offset, _ -> recordId);
             checkCondition(
@@ -121,7 +121,7 @@ public final class PartitionHistory {
         OffsetRange observed = getObservedOffsets(gap);
         checkCondition(
                 observed.endOffset() <= Math.max(gap.startOffset(), observableEndOffset),
-                "Clients got offsets=%s inside a gap, above committedEndOffset=%d in the metadata",
+                "Clients got offsets=%s inside a gap, above observableEndOffset=%d",
                 observed,
                 observableEndOffset);
         discontinuityCount++;

@@ -260,7 +260,7 @@ public final class SimulatedConsumer {
     private void checkSkippedOffsets(PartitionHistory history, long startOffset, long endOffset) {
         history.checkCondition(
                 checker.getCompactionCheck(history.getPartitionId()).wasRemoved(startOffset, endOffset),
-                "A batch lacks the offsets [%d, %d), which no compaction has removed",
+                "A batch lacks the offsets [%d, %d), which no compaction has removed and no election has skipped",
                 startOffset,
                 endOffset);
     }
@@ -282,6 +282,7 @@ public final class SimulatedConsumer {
                 position = batch.nextOffset();
                 continue;
             }
+            long batchStartPosition = position;
             // A replica whose metadata lacks a gap may still serve the committed records inside it.
             if (batch.baseOffset() > position) {
                 position = checker.skipGaps(read.partitionId(), position);
@@ -289,6 +290,10 @@ public final class SimulatedConsumer {
             while (batch.baseOffset() > position
                     && checker.getCompactionCheck(read.partitionId()).wasRemoved(position, position + 1)) {
                 position = checker.skipGaps(read.partitionId(), position + 1);
+            }
+            // Of several skips in a row, a response may omit the first and have the last.
+            if (position == checker.getCommits(read.partitionId()).passSkips(batch.baseOffset())) {
+                position = Math.min(position, Math.max(batch.baseOffset(), batchStartPosition));
             }
             history.checkCondition(
                     batch.baseOffset() <= position && position <= batch.lastOffset(),
@@ -301,7 +306,7 @@ public final class SimulatedConsumer {
                     "offset=%d was served with highWatermark=%d",
                     batch.lastOffset(),
                     read.highWatermark());
-            checker.checkCommitted(read.partitionId(), batch.nextOffset());
+            checker.checkRead(read.partitionId(), batch.nextOffset(), false);
             long nextOffset = batch.baseOffset();
             for (Record logRecord : batch) {
                 history.observeRecord(logRecord.offset(), TestRecords.readRecordId(logRecord));

@@ -22,6 +22,7 @@ public final class TransactionWorkload {
 
     private final SimulatedCluster cluster;
     private final Simulation simulation;
+    private final InvariantChecker checker;
     private final PartitionId offsetsPartition;
     private final List<PartitionId> partitions;
     private final TransactionHistory history;
@@ -52,6 +53,7 @@ public final class TransactionWorkload {
                         + checkedPartitions.stream()
                                 .mapToInt(checker.getSurvivalCheck()::getLossCount)
                                 .sum());
+        this.checker = checker;
         this.liveConsumers = createConsumers(liveRecords);
     }
 
@@ -112,7 +114,11 @@ public final class TransactionWorkload {
 
     private List<CommittedConsumer> createConsumers(Map<TransactionHistory.Position, Long> visibleRecords) {
         return partitions.stream()
-                .map(partitionId -> new CommittedConsumer(cluster, history, partitionId, visibleRecords))
+                .map(partitionId -> {
+                    CommittedConsumer consumer = new CommittedConsumer(cluster, history, partitionId, visibleRecords);
+                    consumer.setReadListener(endOffset -> checker.checkRead(partitionId, endOffset, true));
+                    return consumer;
+                })
                 .toList();
     }
 

@@ -297,6 +297,7 @@ class BucketJobsTest {
                 1,
                 cluster.brokers.get(1).brokerEpoch,
                 LogPosition.EMPTY,
+                List.of(),
                 0,
                 0,
                 false));

@@ -28,9 +28,24 @@ class CoordinatorRestoreIssuesTest extends KnownIssueFixture {
     }
 
     @Test
+    void assignsNoProducerEpochInAStoreOutageIfEveryTopicHasRemoteAcknowledgements() {
+        createTopic("orders", LAST_BROKERS, REMOTE_ACK);
+        TransactionalClient producer = transactions.startProducer(false, TRANSACTION_TIMEOUT);
+        store.setOutage(true);
+
+        CompletableFuture<?> initialization = producer.initProducer((int) TRANSACTION_TIMEOUT.toMillis());
+        runForSeconds(20);
+        assertThat(initialization).isNotDone();
+
+        store.clearFaults();
+        assertThat(awaitResult(initialization.thenApply(_ -> true))).isPresent();
+    }
+
+    @Test
     @ExpectedFailure("After a restore with old disks, a producer epoch from the store outage is assigned again")
     void assignsNoProducerEpochTwiceAfterOldDisksReturn() {
         createTopic("orders", LAST_BROKERS, REMOTE_ACK);
+        createTopic("scans", LAST_BROKERS, LOCAL_ACK);
         transactions.startProducer(false, TRANSACTION_TIMEOUT);
         runForSeconds(5);
         List<SimulatedDisk.Snapshot> oldDisks = FIRST_BROKERS.stream()

@@ -24,28 +24,29 @@ class CoordinatorRollbackTest extends KnownIssueFixture {
     void startProducer() {
         offsetsPartition = createOffsetsTopic();
         createTopic("orders", LAST_BROKERS, REMOTE_ACK);
+        createTopic("scans", LAST_BROKERS, LOCAL_ACK);
         producer = new ScriptedTransactions(cluster, offsetsPartition).startProducer(false, TIMEOUT);
     }
 
     @Test
-    void witnessesANewEpoch() {
-        assertAwaitsWitness(() -> producer.initProducer((int) TIMEOUT.toMillis()));
+    void recordsANewEpoch() {
+        assertAwaitsRecordedCommit(() -> producer.initProducer((int) TIMEOUT.toMillis()));
     }
 
     @Test
-    void witnessesStagedOffsets() {
+    void recordsStagedOffsets() {
         Transaction transaction = producer.beginTransaction();
         simulation.await(producer.stageOffset(transaction));
 
-        assertAwaitsWitness(() -> producer.stageOffset(transaction));
+        assertAwaitsRecordedCommit(() -> producer.stageOffset(transaction));
     }
 
     @Test
-    void witnessesAnAbort() {
+    void recordsAnAbort() {
         Transaction transaction = producer.beginTransaction();
         simulation.await(producer.stageOffset(transaction));
 
-        assertAwaitsWitness(() -> producer.endTransaction(transaction, false));
+        assertAwaitsRecordedCommit(() -> producer.endTransaction(transaction, false));
     }
 
     @Test
@@ -61,8 +62,8 @@ class CoordinatorRollbackTest extends KnownIssueFixture {
         commitOffsetsUntil(() -> getRemoteLog(offsetsPartition).supersededOffset() > 0);
     }
 
-    /** The metadata log suffices as a witness, so the store stays unavailable. */
-    private void assertAwaitsWitness(Supplier<CompletableFuture<?>> request) {
+    /** Beside a topic without {@code remote.ack.enable} the metadata log suffices, so the store stays unavailable. */
+    private void assertAwaitsRecordedCommit(Supplier<CompletableFuture<?>> request) {
         runForSeconds(2);
         cluster.getControllers().getNodes().forEach(SimulatedNode::crash);
         store.setOutage(true);

@@ -320,24 +320,31 @@ abstract class KnownIssueFixture {
     /** A follower serves the fetch only if {@code clientRack} is not empty. */
     static CompletableFuture<Map<Long, String>> fetchValues(
             LogService service, PartitionId partitionId, long offset, String clientRack) {
+        return fetchValues(service, partitionId, offset, clientRack, false);
+    }
+
+    static CompletableFuture<Map<Long, String>> fetchValues(
+            LogService service, PartitionId partitionId, long offset, String clientRack, boolean readCommitted) {
         CompletableFuture<Map<Long, String>> result = new CompletableFuture<>();
         ReadSession session = service.openReadSession("consumer");
         session.updatePartition(partitionId, offset, -1, -1, 1 << 20);
-        session.fetchRecords(new ReadSession.FetchOptions(1, 1 << 20, 2_000, true, clientRack), reads -> {
-            Map<Long, String> values = new TreeMap<>();
-            for (ReadSession.PartitionRead read : reads) {
-                for (RecordBatch batch : MemoryRecords.readableRecords(
-                                read.records().nioBuffer())
-                        .batches()) {
-                    if (!batch.isControlBatch()) {
-                        batch.forEach(logRecord -> values.put(logRecord.offset(), Utils.utf8(logRecord.value())));
+        session.fetchRecords(
+                new ReadSession.FetchOptions(1, 1 << 20, 2_000, true, clientRack, readCommitted, true, true), reads -> {
+                    Map<Long, String> values = new TreeMap<>();
+                    for (ReadSession.PartitionRead read : reads) {
+                        for (RecordBatch batch : MemoryRecords.readableRecords(
+                                        read.records().nioBuffer())
+                                .batches()) {
+                            if (!batch.isControlBatch()) {
+                                batch.forEach(
+                                        logRecord -> values.put(logRecord.offset(), Utils.utf8(logRecord.value())));
+                            }
+                        }
+                        read.records().release();
                     }
-                }
-                read.records().release();
-            }
-            result.complete(values);
-            service.getEventLoop().execute(session::close);
-        });
+                    result.complete(values);
+                    service.getEventLoop().execute(session::close);
+                });
         return result;
     }
 }

@@ -278,7 +278,7 @@ class LostTailIssuesTest extends KnownIssueFixture {
     }
 
     @Test
-    void acknowledgesAndServesNothingInsideAGapWithRemoteAcknowledgement() {
+    void acknowledgesNothingInsideAGapWithRemoteAcknowledgementAndServesItOnlyUncommitted() {
         PartitionId orders = createTopic("orders", FIRST_BROKERS, REMOTE_ACK);
         OffsetRange gap = recoverWithoutRunningReplicas(orders, MAJORITY_IDS);
         ClientConnection replacedLeader = cluster.connectToBroker(1);
@@ -292,9 +292,14 @@ class LostTailIssuesTest extends KnownIssueFixture {
 
         assertThat(simulation
                         .await(replacedLeader.callBroker(
-                                service -> fetchValues(service, orders, 0, ""), Duration.ofSeconds(3)))
+                                service -> fetchValues(service, orders, 0, "", true), Duration.ofSeconds(3)))
                         .values())
                 .containsExactly("first", "second");
+        assertThat(simulation
+                        .await(replacedLeader.callBroker(
+                                service -> fetchValues(service, orders, gap.startOffset(), ""), Duration.ofSeconds(3)))
+                        .keySet())
+                .allMatch(gap::containsOffset);
     }
 
     /** Recovers the partition on broker 3 while {@code isolatedIds} are cut off and keep running, and returns the gap. */

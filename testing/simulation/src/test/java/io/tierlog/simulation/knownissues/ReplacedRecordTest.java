@@ -2,6 +2,7 @@ package io.tierlog.simulation.knownissues;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tierlog.common.LogPosition;
 import io.tierlog.common.PartitionId;
 import io.tierlog.metadata.rpc.ControllerRequest;
 import io.tierlog.simulatedio.SimulatedDisk;
@@ -19,8 +20,9 @@ class ReplacedRecordTest extends KnownIssueFixture {
         simulation.getNetwork().partition(getNode(1), getNode(2));
         simulation.getNetwork().partition(getNode(1), getNode(3));
         appendAndKillLeader(orders);
-        simulation.getNetwork().healAll();
         runForSeconds(20);
+        // Healed earlier, the links would still deliver the uncommitted record.
+        simulation.getNetwork().healAll();
         replaceRecord(orders);
         eraseBrokers(List.of(2, 3));
         getNode(2).getDisk().restoreSnapshot(oldDisk);
@@ -87,9 +89,12 @@ class ReplacedRecordTest extends KnownIssueFixture {
         killBrokers(List.of(1));
     }
 
-    /** Writes with {@code acks=1}, because the new leader cannot upload. */
+    /** Writes with {@code acks=1}, because the new leader cannot upload. It commits the record, but serves none of its epoch. */
     private void replaceRecord(PartitionId orders) {
         simulation.await(sendBatch(cluster.connectToLeader(orders), orders, createBatch("committed"), false));
-        assertThat(consumeValues(orders)).containsEntry(1L, "committed");
+        runForSeconds(2);
+        assertThat(cluster.getImage().getCommittedLog(orders).getEndPosition())
+                .isEqualTo(new LogPosition(getState(orders).leaderEpoch(), 2));
+        assertThat(consumeValues(orders)).containsOnlyKeys(0L);
     }
 }

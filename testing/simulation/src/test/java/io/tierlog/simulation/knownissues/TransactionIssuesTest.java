@@ -90,6 +90,8 @@ class TransactionIssuesTest extends KnownIssueFixture {
 
     @Test
     void commitsNoTransactionWithoutItsOffsets() {
+        // Only beside such a topic does a step go on without the store.
+        createTopic("scans", LAST_BROKERS, LOCAL_ACK);
         PartitionId orders = createTopic("orders", LAST_BROKERS, REMOTE_ACK);
         producer = transactions.startProducer(true, LONG_TIMEOUT);
         Transaction transaction = writeTransaction(orders);
