@@ -13,6 +13,7 @@ import java.util.Properties;
 import java.util.Set;
 import java.util.function.Predicate;
 import org.junit.platform.engine.TestTag;
+import org.junit.platform.engine.discovery.ClassNameFilter;
 import org.junit.platform.engine.discovery.DiscoverySelectors;
 import org.junit.platform.engine.support.descriptor.ClassSource;
 import org.junit.platform.engine.support.descriptor.MethodSource;
@@ -48,6 +49,8 @@ final class JobDiscovery {
         TestPlan plan = LauncherFactory.create()
                 .discover(LauncherDiscoveryRequestBuilder.request()
                         .selectors(DiscoverySelectors.selectPackage("io.tierlog.systemtests"))
+                        // The generators of stored data sets are JUnit classes too.
+                        .filters(ClassNameFilter.includeClassNamePatterns(".*Test"))
                         .build());
         List<TestMethod> methods = new ArrayList<>();
         for (TestIdentifier engine : plan.getRoots()) {
