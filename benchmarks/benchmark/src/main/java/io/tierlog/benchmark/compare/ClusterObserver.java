@@ -112,7 +112,7 @@ final class ClusterObserver implements StepObserver, AutoCloseable {
     }
 
     private Map<String, Double> injectFault() throws IOException, InterruptedException {
-        TimeUnit.SECONDS.sleep(faultDelaySeconds);
+        Thread.sleep(MARGIN.plusSeconds(faultDelaySeconds));
         if (fault == ClusterFault.OUTAGE) {
             LOG.info("Starting the store outage");
             store.startOutage();

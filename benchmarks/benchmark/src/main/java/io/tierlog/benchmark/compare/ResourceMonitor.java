@@ -52,6 +52,7 @@ final class ResourceMonitor implements AutoCloseable {
     private final CpuCounter controllerCpu;
     private final CpuCounter storeCpu;
     private final ThreadCpuCounter brokerThreadCpu;
+    private final long startNanos = System.nanoTime();
     private final double initialBusySeconds = ProcFiles.readBusyCpuSeconds();
     private final double initialStealSeconds = ProcFiles.readStealSeconds();
     private final ProxyStatistics.Traffic initialTraffic;
@@ -91,7 +92,7 @@ final class ResourceMonitor implements AutoCloseable {
     }
 
     synchronized Map<String, Double> computeMetrics(LoadResult load, boolean hasReplay) {
-        double seconds = load.durationSeconds();
+        double seconds = (System.nanoTime() - startNanos) / 1e9;
         double gigabytes = load.megabytesPerSecond() * seconds / 1000;
         double brokerSeconds = brokerCpu.sampleSeconds();
         double controllerSeconds = controllerCpu.sampleSeconds();

@@ -50,7 +50,11 @@ public final class Timeline {
     }
 
     public void waitUntilSecond(int second) throws InterruptedException {
-        TimeUnit.NANOSECONDS.sleep(second * NANOS_PER_SECOND - getNanos());
+        waitUntilNanos(second * NANOS_PER_SECOND);
+    }
+
+    public void waitUntilNanos(long nanos) throws InterruptedException {
+        TimeUnit.NANOSECONDS.sleep(nanos - getNanos());
     }
 
     /** Records the result of one {@code poll}. */

@@ -1,10 +1,14 @@
 package io.tierlog.benchmark.run;
 
 import io.tierlog.benchmark.measure.LoadResult;
+import java.time.Duration;
 import java.util.Map;
 
 /** Observes, or disturbs, the cluster during the measured part of each step. */
 public interface StepObserver {
+    /** An observer begins this long before the first window and ends this long after the last, so that its work delays no measured record. */
+    Duration MARGIN = Duration.ofMillis(500);
+
     StepObserver NONE = new StepObserver() {
         @Override
         public void beginMeasurement() {}

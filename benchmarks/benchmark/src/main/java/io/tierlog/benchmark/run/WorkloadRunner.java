@@ -125,9 +125,10 @@ public final class WorkloadRunner {
         Timeline timeline = generator.getTimeline();
         generator.setRate(rate);
         int startSecond = timeline.getCurrentSecond() + 1 + warmUpSeconds;
+        timeline.waitUntilNanos(startSecond * Timeline.NANOS_PER_SECOND - StepObserver.MARGIN.toNanos());
+        observer.beginMeasurement();
         timeline.waitUntilSecond(startSecond);
         replay.beginMeasurement();
-        observer.beginMeasurement();
         if (devices != null) {
             devices.startUploads();
         }
@@ -139,6 +140,7 @@ public final class WorkloadRunner {
                 && generator.getViolations().isEmpty()
                 && !(method.search && isDecided(timeline, rate, startSecond, endSecond, stepSeconds)));
         ReplayResult replayResult = replay.getResult();
+        Thread.sleep(StepObserver.MARGIN);
         Map<String, Double> clusterMetrics =
                 new LinkedHashMap<>(observer.endMeasurement(timeline.getResult(startSecond, endSecond, List.of())));
         generator.drainRecords(BACKLOG_TIMEOUT);
