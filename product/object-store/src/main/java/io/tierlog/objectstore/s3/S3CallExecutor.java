@@ -86,6 +86,15 @@ final class S3CallExecutor implements AutoCloseable {
         throttledCount = metrics.createCounter("store_throttled_total", "Object store calls that were throttled.");
         timeoutCount = metrics.createCounter("store_timeouts_total", "Object store calls that timed out.");
         metrics.registerGauge("store_requests_in_flight", "Object store calls in flight.", inFlightCount::doubleValue);
+        // The metric exists before the first call.
+        getCallDurations("PutObject");
+    }
+
+    private Histogram getCallDurations(String operation) {
+        return metrics.createHistogram(
+                "store_call_seconds",
+                Metrics.formatLabel("operation", operation),
+                "Duration of object store calls, failed ones included.");
     }
 
     /** The future completes only after {@code call} has returned, so {@code call} no longer touches its buffers. */
@@ -167,10 +176,7 @@ final class S3CallExecutor implements AutoCloseable {
             ExecutorService threads, String operation, String key, Callable<T> task) {
         CompletableFuture<T> result = new CompletableFuture<>();
         requestCount.increment();
-        Histogram duration = metrics.createHistogram(
-                "store_call_seconds",
-                Metrics.formatLabel("operation", operation),
-                "Duration of object store calls, failed ones included.");
+        Histogram duration = getCallDurations(operation);
         long startNanos = System.nanoTime();
         try {
             threads.execute(() -> {
