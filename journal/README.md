@@ -61,6 +61,7 @@ Each file records one design decision or measurement: the problem, every option 
 
 - [client-listener](client-listener.md): Connections run on the shards' event loops. **Partly superseded** by request-path, slow-clients and transactions.
 - [request-path](request-path.md): Infrequent producers move to a connection loop.
+- [reply-pacing](reply-pacing.md): Produce responses are paced; writes pass other requests, and offset commits are coalesced.
 - [interval-polling](interval-polling.md): A busy connection loop polls at intervals, on its own half of the CPUs.
 - [thread-layout](thread-layout.md): Shards get CPUs of their own. **Not in the product**, which has the layout of interval-polling.
 - [thread-priorities](thread-priorities.md): Background threads have nice +6, and cold ones +10.

@@ -155,16 +155,9 @@ public final class GroupCoordinator {
     /** After NETWORK_EXCEPTION, the caller must close the connection of {@code sender}. */
     public CompletableFuture<OffsetCommitResponseData> commitOffsets(
             OffsetCommitRequestData request, CommitSender sender) {
-        return commitOffsets(request, sender, () -> {});
-    }
-
-    /** {@code uploadListener} runs on the group's shard if the commit has taken effect and its response waits for the bucket. */
-    public CompletableFuture<OffsetCommitResponseData> commitOffsets(
-            OffsetCommitRequestData request, CommitSender sender, Runnable uploadListener) {
         return submitRequest(
                 request.groupId(),
-                GroupOperation.createDeferred(
-                        groups -> groups.offsets().commitDurably(request, sender, groups.log(), uploadListener)));
+                GroupOperation.createDeferred(groups -> groups.offsets().commitDurably(request, sender, groups.log())));
     }
 
     public CompletableFuture<OffsetFetchResponseData.OffsetFetchResponseGroup> fetchOffsets(

@@ -11,8 +11,10 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
 import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestPartition;
@@ -67,6 +69,44 @@ class CommittedOffsetTest {
                 .isEqualTo(LongStream.range(0, 200).boxed().toList());
         assertThat(large.batches.size()).isLessThan(10);
         assertThat(large.confirmationCount).isLessThan(10);
+    }
+
+    @Test
+    void coalescesConsecutiveCommitsIntoOneRecordAndOneWaitForTheBucket() {
+        broker.enableRemoteAck();
+        broker.await(broker.commitOffset("billing", 0));
+        int previousBatchCount = broker.batches.size();
+        broker.uploadWaitCount = 0;
+
+        List<CompletableFuture<?>> commits = new ArrayList<>();
+        for (int offset = 1; offset <= 500; offset++) {
+            commits.add(broker.commitOffset("billing", offset));
+        }
+        commits.add(broker.commitOffset("billing", "", -1, 1, 7));
+        commits.add(broker.commitOffset("audit", "", -1, 1, 8));
+        commits.add(broker.commitOffset("audit", 9));
+        commits.add(broker.commitOffset("search", 10));
+        commits.forEach(broker::await);
+
+        assertThat(broker.batches.size() - previousBatchCount).isLessThan(10);
+        assertThat(broker.uploadWaitCount).isBetween(1, 5);
+        broker.recoverFromBucket();
+        assertThat(Stream.of("billing", "audit", "search").map(group -> broker.await(broker.fetchOffset(group))))
+                .containsExactly(500L, 9L, 10L);
+    }
+
+    @Test
+    void sharesNoWaitForTheBucketWithTheCommitsOfAnEarlierEntry() {
+        broker.enableRemoteAck();
+        broker.await(broker.commitOffset("billing", 0));
+        broker.stallsUploads = true;
+        var first = broker.commitOffset("billing", 1);
+        broker.runFor(100);
+        broker.stallsUploads = false;
+
+        broker.await(broker.commitOffset("billing", 2));
+
+        assertThat(first).isNotDone();
     }
 
     @Test

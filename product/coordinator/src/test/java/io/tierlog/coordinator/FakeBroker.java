@@ -67,6 +67,8 @@ final class FakeBroker implements CoordinatorHost {
     boolean isDeletionEnabled = true;
     final Set<PartitionId> markerPartitionIds = new HashSet<>();
     int confirmationCount;
+    int uploadWaitCount;
+    boolean stallsUploads;
 
     /** How far the cluster time of the image is behind. */
     long imageAgeMs;
@@ -453,6 +455,10 @@ final class FakeBroker implements CoordinatorHost {
     public CompletableFuture<?> awaitUpload(Leadership leadership) {
         if (!hasRemoteAck) {
             throw new AssertionError("Groups do not wait for uploads");
+        }
+        uploadWaitCount++;
+        if (stallsUploads) {
+            return new CompletableFuture<>();
         }
         return completeLater(leadership, () -> {
             uploadLog();

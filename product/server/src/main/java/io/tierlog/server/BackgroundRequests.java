@@ -52,7 +52,7 @@ final class BackgroundRequests {
             ClientConnection connection,
             Permissions permissions,
             ByteBuffer frame,
-            Runnable appliedListener,
+            Runnable orderListener,
             CompletableFuture<Response> response) {}
 
     private final EventLoop loop;
@@ -77,14 +77,14 @@ final class BackgroundRequests {
 
     /** Returns the response to the heap buffer {@code frame}. A failure means that the connection must be closed. */
     CompletableFuture<Response> submitRequest(
-            ClientConnection connection, Permissions permissions, ByteBuffer frame, Runnable appliedListener) {
+            ClientConnection connection, Permissions permissions, ByteBuffer frame, Runnable orderListener) {
         if (queuedBytes.addAndGet(frame.capacity()) > maxQueuedBytes) {
             queuedBytes.addAndGet(-frame.capacity());
             return CompletableFuture.failedFuture(new InvalidRequestException(
                     "The large requests that wait would exceed maxQueuedBytes=" + maxQueuedBytes));
         }
         QueuedRequest request =
-                new QueuedRequest(connection, permissions, frame, appliedListener, new CompletableFuture<>());
+                new QueuedRequest(connection, permissions, frame, orderListener, new CompletableFuture<>());
         loop.execute(() -> {
             queue.add(request);
             startRequests();
@@ -116,7 +116,7 @@ final class BackgroundRequests {
         Runnable releaseEntries = chargeEntries(Math.max(reader.getEntryCount(), MIN_CHARGED_ENTRY_COUNT));
         CompletableFuture<Response> response = queued.response();
         RequestContext context =
-                new RequestContext(header, queued.connection(), queued.permissions(), loop, queued.appliedListener());
+                new RequestContext(header, queued.connection(), queued.permissions(), loop, queued.orderListener());
         loop.handleCompletion(
                 apiTable.handleRequest(context, request),
                 message -> {

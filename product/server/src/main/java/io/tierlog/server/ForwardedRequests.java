@@ -80,7 +80,7 @@ final class ForwardedRequests {
     }
 
     private CompletableFuture<ByteBuffer> handleRequest(
-            ForwardedRequest forwarded, long connectionNanos, Runnable appliedListener) throws IOException {
+            ForwardedRequest forwarded, long connectionNanos, Runnable orderListener) throws IOException {
         Handlers current = handlers;
         if (current == null) {
             return CompletableFuture.failedFuture(new IOException("The broker is starting"));
@@ -101,7 +101,7 @@ final class ForwardedRequests {
                         requester.address());
         return current.apiTable()
                 .handleRequest(
-                        new RequestContext(header, null, permissions, loop, connectionNanos, appliedListener, null),
+                        new RequestContext(header, null, permissions, loop, connectionNanos, orderListener, null),
                         request)
                 .handleAsync(
                         (response, failure) -> RequestContext.requiresNewConnection(failure)

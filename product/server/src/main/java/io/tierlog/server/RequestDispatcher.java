@@ -107,7 +107,7 @@ final class RequestDispatcher implements RequestProcessor {
                                 connection,
                                 permissions,
                                 metadata.getEventLoop(),
-                                connection.createAppliedListener()),
+                                connection.createOrderListener()),
                         request);
     }
 
@@ -120,7 +120,7 @@ final class RequestDispatcher implements RequestProcessor {
                 connection,
                 metadata.getEventLoop(),
                 queue.submitRequest(
-                        connection, Objects.requireNonNull(permissions), frame, connection.createAppliedListener()));
+                        connection, Objects.requireNonNull(permissions), frame, connection.createOrderListener()));
     }
 
     private Exchange createExchange(RequestContext context, AbstractRequest request) {

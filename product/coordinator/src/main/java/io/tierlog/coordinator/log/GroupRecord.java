@@ -10,6 +10,7 @@ import io.tierlog.coordinator.participant.ProducerIdentity;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.UUID;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,7 +48,18 @@ public sealed interface GroupRecord {
     record Subscription(
             List<String> topicNames, String regex, @Nullable String assignorName) {}
 
-    record OffsetsCommitted(String groupId, long clusterTimeMs, List<CommittedOffset> offsets) implements GroupChange {}
+    record OffsetsCommitted(String groupId, long clusterTimeMs, List<CommittedOffset> offsets) implements GroupChange {
+        /** Returns whether this record alone has the same effect as {@code previous} followed by it. */
+        boolean replacesCommit(OffsetsCommitted previous) {
+            return groupId.equals(previous.groupId)
+                    && clusterTimeMs >= previous.clusterTimeMs
+                    && offsets.size() == previous.offsets.size()
+                    && IntStream.range(0, offsets.size())
+                            .allMatch(index -> offsets.get(index)
+                                    .partitionId()
+                                    .equals(previous.offsets.get(index).partitionId()));
+        }
+    }
 
     record OffsetsDeleted(String groupId, List<PartitionId> partitionIds) implements GroupChange {}
 

@@ -24,6 +24,7 @@ public final class LogWriter {
     private List<GroupRecord> pendingRecords = new ArrayList<>();
     private List<Runnable> pendingCallbacks = new ArrayList<>();
     private @Nullable List<Runnable> inFlightCallbacks;
+    private long entryCount;
     private long endOffset;
     private long writtenBytes;
 
@@ -36,10 +37,18 @@ public final class LogWriter {
         this.commitListener = commitListener;
     }
 
-    /** Queues {@code record}. The records of one event loop task are committed atomically. */
+    /** Queues {@code record}. The records of one event loop task are committed atomically. A commit drops the one
+     * before it in the same entry if it replaces all of its offsets. */
     public void writeRecord(GroupRecord record) {
-        if (pendingRecords.isEmpty() && inFlightCallbacks == null) {
-            channel.postTask(this::flushRecords);
+        if (pendingRecords.isEmpty()) {
+            entryCount++;
+            if (inFlightCallbacks == null) {
+                channel.postTask(this::flushRecords);
+            }
+        } else if (record instanceof GroupRecord.OffsetsCommitted commit
+                && pendingRecords.getLast() instanceof GroupRecord.OffsetsCommitted previous
+                && commit.replacesCommit(previous)) {
+            pendingRecords.removeLast();
         }
         pendingRecords.add(record);
     }
@@ -67,6 +76,11 @@ public final class LogWriter {
     /** Returns the offset after the last batch that this writer has committed, or 0. */
     long getEndOffset() {
         return endOffset;
+    }
+
+    /** Returns the number of entries with records, including one that is still being collected. */
+    long getEntryCount() {
+        return entryCount;
     }
 
     long getWrittenBytes() {

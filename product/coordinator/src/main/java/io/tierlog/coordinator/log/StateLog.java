@@ -12,6 +12,8 @@ public final class StateLog {
     private final LogChannel channel;
     private final LogWriter writer;
     private final LeadershipConfirmer confirmer;
+    private CompletableFuture<Void> sharedUpload = CompletableFuture.completedFuture(null);
+    private long sharedUploadEntryCount;
 
     public StateLog(LogChannel channel, LogWriter writer, LeadershipConfirmer confirmer) {
         this.channel = channel;
@@ -46,6 +48,15 @@ public final class StateLog {
             }
         });
         return result;
+    }
+
+    /** Like {@code awaitCommit(true)}, with one wait for all callers whose records end in the same entry. */
+    public CompletableFuture<Void> awaitSharedUpload() {
+        if (sharedUpload.isDone() || sharedUploadEntryCount != writer.getEntryCount()) {
+            sharedUploadEntryCount = writer.getEntryCount();
+            sharedUpload = awaitCommit(true);
+        }
+        return sharedUpload;
     }
 
     /** Like {@code awaitCommit(false)} for a response, which awaits the commit anyway. */

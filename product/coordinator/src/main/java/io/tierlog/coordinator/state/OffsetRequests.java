@@ -83,7 +83,7 @@ public final class OffsetRequests {
 
     /** Like {@link #commitOffsets} without a producer, and waits for the bucket if one of the topics has {@code remote.ack.enable}. */
     public CompletableFuture<OffsetCommitResponseData> commitDurably(
-            OffsetCommitRequestData request, CommitSender sender, StateLog log, Runnable uploadListener) {
+            OffsetCommitRequestData request, CommitSender sender, StateLog log) {
         if (uploads.mayBeRetry(request, sender) && changesCommittedOffset(request)) {
             // librdkafka repeats a commit behind later ones. An intended rewind succeeds when a retry is no longer
             // possible.
@@ -98,7 +98,6 @@ public final class OffsetRequests {
                 .noneMatch(topic -> topic != null && topic.config().remoteAckEnabled())) {
             return CompletableFuture.completedFuture(response);
         }
-        uploadListener.run();
         Runnable endWait = uploads.startWait();
         return awaitUpload(request.groupId(), log, () -> selectUploadError(request))
                 .whenComplete((_, failure) -> {
@@ -150,7 +149,7 @@ public final class OffsetRequests {
     }
 
     private static CompletableFuture<Void> awaitUpload(String groupId, StateLog log, Supplier<Errors> errorSelector) {
-        return log.awaitCommit(true).exceptionally(failure -> {
+        return log.awaitSharedUpload().exceptionally(failure -> {
             throw new RequestException(
                     errorSelector.get(),
                     "The offsets of groupId=%s have not reached the object store: %s"

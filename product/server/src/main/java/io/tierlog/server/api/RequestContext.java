@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param clientConnection used only on its shard; null for a request that a reader has forwarded
  * @param connectionNanos when the client's connection was accepted, here or by a reader, on this node's monotonic clock
- * @param appliedListener see {@link ClientConnection#createAppliedListener}
+ * @param orderListener see {@link ClientConnection#createOrderListener}
  * @param arrival set for an administrative change
  */
 public record RequestContext(
@@ -29,20 +29,20 @@ public record RequestContext(
         @Nullable Permissions grantedPermissions,
         EventLoop loop,
         long connectionNanos,
-        Runnable appliedListener,
+        Runnable orderListener,
         ChangeOrigin.@Nullable Arrival arrival) {
     public RequestContext(
             RequestHeader header,
             ClientConnection connection,
             @Nullable Permissions permissions,
             EventLoop loop,
-            Runnable appliedListener) {
-        this(header, connection, permissions, loop, connection.getAcceptNanos(), appliedListener, null);
+            Runnable orderListener) {
+        this(header, connection, permissions, loop, connection.getAcceptNanos(), orderListener, null);
     }
 
     public RequestContext withArrival(ChangeOrigin.Arrival newArrival) {
         return new RequestContext(
-                header, clientConnection, grantedPermissions, loop, connectionNanos, appliedListener, newArrival);
+                header, clientConnection, grantedPermissions, loop, connectionNanos, orderListener, newArrival);
     }
 
     public ClientConnection connection() {

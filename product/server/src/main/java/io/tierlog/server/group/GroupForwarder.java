@@ -57,7 +57,7 @@ public final class GroupForwarder implements ApiHandler<AbstractRequest> {
             ApiKeys apiKey,
             long sentNanos,
             int sizeBytes,
-            Runnable appliedListener,
+            Runnable orderListener,
             CompletableFuture<byte[]> response) {}
 
     private final ShardMetadata metadata;
@@ -111,7 +111,7 @@ public final class GroupForwarder implements ApiHandler<AbstractRequest> {
                 request.apiKey(),
                 clock.getMonotonicNanos(),
                 frame.readableBytes() + REQUEST_OVERHEAD_BYTES,
-                context.appliedListener(),
+                context.orderListener(),
                 new CompletableFuture<>());
         if (pendingBytes + pending.sizeBytes() > MAX_PENDING_BYTES) {
             throw new RequestException(
@@ -173,7 +173,7 @@ public final class GroupForwarder implements ApiHandler<AbstractRequest> {
             if (pending == null) {
                 onClosed();
             } else if (requestId < 0) {
-                pending.appliedListener().run();
+                pending.orderListener().run();
             } else if (frame.isReadable()) {
                 pendingBytes -= pending.sizeBytes();
                 pending.response().complete(ByteBufUtil.getBytes(frame));

@@ -56,8 +56,12 @@ public final class OffsetHandlers {
         OffsetCommitRequestData data = request.data();
         GroupCoordinator coordinator = access.accessGroup(context, data.groupId(), AclOperation.READ);
         CommitSender sender = GroupRequests.createSender(context);
-        return context.closeIfAbandoned(commitAllowedTopics(
-                context, data, allowed -> coordinator.commitOffsets(allowed, sender, context.appliedListener())));
+        return context.closeIfAbandoned(commitAllowedTopics(context, data, allowed -> {
+            // The coordinator runs the requests of a group in the order of their submission.
+            CompletableFuture<OffsetCommitResponseData> response = coordinator.commitOffsets(allowed, sender);
+            context.orderListener().run();
+            return response;
+        }));
     }
 
     /** Answers TxnOffsetCommit. */

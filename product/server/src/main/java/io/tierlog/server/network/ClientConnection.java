@@ -1,16 +1,18 @@
 package io.tierlog.server.network;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.tierlog.common.io.EventLoop;
+import io.tierlog.common.io.Timer;
 import io.tierlog.server.session.ClientSession;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
-import java.util.ArrayDeque;
 import java.util.concurrent.CompletableFuture;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
@@ -18,9 +20,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * One client connection. Consecutive Produce requests run concurrently, and so do commits and heartbeats behind a commit that awaits
- * the bucket; any other request runs alone. Responses are
- * written in request order, once per loop iteration. Owned by its current shard.
+ * One client connection. {@link RequestQueue} decides which requests run concurrently. Responses are written in request order,
+ * once per loop iteration. Owned by its current shard.
  */
 public final class ClientConnection {
     /** State of a connection that belongs to one shard. A connection that has such state does not move. */
@@ -45,14 +46,8 @@ public final class ClientConnection {
 
     private static final int READINESS_INTERVAL_MS = 10;
 
-    /** Bounds the group requests that run concurrently. */
-    private static final int MAX_GROUP_REQUEST_COUNT = 128;
-
-    /** Above this sum of their frames, concurrent group requests are charged to the request budget. */
-    private static final int MAX_UNCHARGED_GROUP_REQUEST_BYTES = 64 << 10;
-
-    /** The heap of a parsed commit and its response, for each byte of its frame. */
-    private static final int GROUP_REQUEST_CHARGE_FACTOR = 4;
+    /** After this many consecutive commits, the other connections of the event loop get their turn. */
+    private static final int MAX_COMMITS_PER_TASK = 64;
 
     private final Channel channel;
     private final InetSocketAddress remoteAddress;
@@ -68,11 +63,16 @@ public final class ClientConnection {
     private final long acceptNanos;
     private final ShardAffinity affinity = new ShardAffinity();
     private final WriteFrequency writeFrequency = new WriteFrequency();
-    private final ArrayDeque<Exchange> exchanges = new ArrayDeque<>(4);
+    private final RequestQueue requests;
 
     private ListenerShard shard;
     private @Nullable ListenerShard migrationTarget;
     private @Nullable ShardState shardState;
+
+    /** Set while {@link ResponsePacer} delays the first response, until {@link #responseDueNanos} at the latest. */
+    private @Nullable Timer responseTimer;
+
+    private long responseDueNanos;
     private State state = State.OPEN;
     private long startedRequestCount;
     private int lastFrameBytes;
@@ -95,6 +95,7 @@ public final class ClientConnection {
         this.remoteAddress = remoteAddress;
         this.shard = shard;
         this.limits = shard.getConfig().connectionLimits();
+        this.requests = new RequestQueue(limits);
         this.admission = new FrameAdmission(
                 shard.getFrameBudget(), shard.getClock(), () -> this.shard.getEventLoop(), this::scheduleFlush);
         this.frames = new FrameReader(shard.getConfig().frameLimits(), channel.alloc(), admission);
@@ -165,7 +166,7 @@ public final class ClientConnection {
     public void recordWriteTarget(int shardIndex, boolean expectsResponse) {
         expectsResponses = expectsResponse;
         shard.countProduceRequest();
-        if (exchanges.size() > 1 || !expectsResponse) {
+        if (requests.getSize() > 1 || !expectsResponse) {
             writeFrequency.recordPipelining();
         }
         writeFrequency.recordRequest(shard.getClock());
@@ -215,25 +216,32 @@ public final class ClientConnection {
         // first.
         channel.eventLoop()
                 .execute(() ->
-                        probe.startProbe(ConnectionProbe.canProbe(lastFrameBytes) && exchanges.size() == 1, result));
+                        probe.startProbe(ConnectionProbe.canProbe(lastFrameBytes) && requests.getSize() == 1, result));
         // Without a probe, the network may have delayed the request ever since the previous one.
         return result.thenApply(
                 _ -> ConnectionProbe.canProbe(lastFrameBytes) ? lastArrivalNanos : previousArrivalNanos);
     }
 
     /**
-     * Returns a task, for any thread, which reports that the request that is being parsed has taken effect and that only its response is
-     * delayed. The following commits and heartbeats can then start.
+     * Returns a task, for any thread, which reports that the commit that is being parsed will take effect before any later request.
+     * Those can then start. It must run before the commit completes.
      */
-    public Runnable createAppliedListener() {
+    public Runnable createOrderListener() {
         long requestNumber = startedRequestCount + 1;
         EventLoop loop = shard.getEventLoop();
-        return () -> loop.execute(() -> {
-            if (startedRequestCount == requestNumber && !exchanges.isEmpty()) {
-                exchanges.getLast().isApplied = true;
+        Runnable markOrdered = () -> {
+            if (startedRequestCount == requestNumber && !requests.isEmpty()) {
+                requests.getLast().isOrdered = true;
                 scheduleFlush();
             }
-        });
+        };
+        return () -> {
+            if (requestNumber % MAX_COMMITS_PER_TASK != 0 && channel.eventLoop().inEventLoop()) {
+                markOrdered.run();
+            } else {
+                loop.execute(markOrdered);
+            }
+        };
     }
 
     @Override
@@ -262,7 +270,28 @@ public final class ClientConnection {
     }
 
     boolean awaitsSingleAcknowledgement() {
-        return exchanges.size() == 1 && exchanges.getFirst().allowsPipelining();
+        return requests.getSize() == 1 && awaitsAcknowledgement();
+    }
+
+    /** Makes the response of {@code exchange}, the last request, subject to pacing. */
+    void startPacing(Exchange exchange, BatchSummary batches) {
+        exchange.startNanos = shard.getClock().getMonotonicNanos();
+        requests.getPacer().recordRequest(batches, requests.getSize(), exchange.startNanos);
+    }
+
+    void recordCompletion(Exchange exchange) {
+        shard.getMetrics().recordCompletion(exchange);
+        if (exchange.allowsPacing()) {
+            requests.getPacer().recordCompletion(shard.getClock().getMonotonicNanos() - exchange.startNanos);
+        }
+        scheduleFlush();
+    }
+
+    /** Makes the next flush decide again about a delayed response. */
+    void reviewDelayedResponse() {
+        if (responseTimer != null) {
+            scheduleFlush();
+        }
     }
 
     void scheduleFlush() {
@@ -275,8 +304,8 @@ public final class ClientConnection {
     /** Writes the responses that are next in order, then starts the requests that they held back. */
     void flush(ResponseWriter writer) {
         try {
-            while (!exchanges.isEmpty() && exchanges.getFirst().isComplete()) {
-                Exchange exchange = exchanges.removeFirst();
+            while (admitFirstResponse()) {
+                Exchange exchange = requests.removeFirst();
                 memory.releaseRequest(shard.getRequestBudget(), exchange);
                 if (exchange.pacingRelease != null) {
                     exchange.pacingRelease.run();
@@ -285,7 +314,7 @@ public final class ClientConnection {
                 shard.getMetrics().recordResponse(exchange);
                 exchange.writeResponse(writer);
                 probe.removeSentByte(writer);
-                if (exchanges.isEmpty() && shard.hasPollInterval()) {
+                if (requests.isEmpty() && shard.hasPollInterval()) {
                     writeFrequency.recordIdleStart(shard.getClock());
                 }
             }
@@ -299,7 +328,7 @@ public final class ClientConnection {
         flushScheduled = false;
         processInput(false);
         if (migrationTarget != null
-                && exchanges.isEmpty()
+                && requests.isEmpty()
                 && memory.getUnwrittenBytes() == 0
                 && !throttled
                 && !admission.isWaiting()
@@ -307,6 +336,47 @@ public final class ClientConnection {
                 && !flushScheduled) {
             migrateTo(migrationTarget);
         }
+    }
+
+    /** Returns whether the first request must be answered now. If its response is only delayed, a later flush is scheduled. */
+    private boolean admitFirstResponse() {
+        Exchange first = requests.peekFirst();
+        if (first == null || !(first.isComplete() || (isClosed() && first instanceof DeferredRequest))) {
+            return false;
+        }
+        if (first.allowsPacing() && !isClosed() && !shard.isClosed() && migrationTarget == null) {
+            long nowNanos = shard.getClock().getMonotonicNanos();
+            long delayNanos = requests.admitResponse(nowNanos);
+            if (delayNanos > 0) {
+                scheduleResponse(nowNanos, delayNanos);
+                return false;
+            }
+        }
+        cancelResponseTimer();
+        return true;
+    }
+
+    private void scheduleResponse(long nowNanos, long delayNanos) {
+        if (responseTimer == null || responseDueNanos - nowNanos > delayNanos) {
+            cancelResponseTimer();
+            responseDueNanos = nowNanos + delayNanos;
+            responseTimer = shard.getEventLoop().schedule(delayNanos, () -> {
+                responseTimer = null;
+                scheduleFlush();
+            });
+        }
+    }
+
+    private void cancelResponseTimer() {
+        if (responseTimer != null) {
+            responseTimer.cancel();
+            responseTimer = null;
+        }
+    }
+
+    private boolean awaitsAcknowledgement() {
+        Exchange first = requests.peekFirst();
+        return first != null && first.kind == RequestKind.PRODUCE && first.allowsPipelining();
     }
 
     /** Starts the request that {@link RequestPacer} has held back. */
@@ -318,9 +388,7 @@ public final class ClientConnection {
     /** Called once per sweep of the shard; returns the number of consecutive sweeps that have found no progress. */
     int countSweepsWithoutProgress(Duration sweepInterval, long stallSweepCount) {
         // Only a Produce request waits for the broker; a fetch waits for as long as its client chooses.
-        boolean waitsForServer = paced
-                || admission.isWaiting()
-                || (!exchanges.isEmpty() && exchanges.getFirst().allowsPipelining());
+        boolean waitsForServer = paced || admission.isWaiting() || awaitsAcknowledgement();
         // A trickled frame is throttled nearly all the time, by the pauses between its reads.
         if (!waitsForServer) {
             admission.countReceiveSweep(frames.getReceivedBytes(), stallSweepCount);
@@ -345,7 +413,7 @@ public final class ClientConnection {
     }
 
     boolean hasRequestInFlight() {
-        return !exchanges.isEmpty();
+        return !requests.isEmpty();
     }
 
     private void sendResponses(ResponseWriter writer) {
@@ -373,15 +441,20 @@ public final class ClientConnection {
     /** With {@code hasTurn}, the first request starts without consulting {@link RequestPacer}. */
     private void processInput(boolean hasTurn) {
         try {
+            startDeferredRequest();
             int frameBytes;
             boolean skipsPacer = hasTurn;
             while ((frameBytes = frames.getCompleteFrameBytes()) != FrameReader.INCOMPLETE) {
                 boolean isSlow = admission.classifyFrame(frameBytes) && frames.isProduceFrame();
-                if (!canStartRequest(frameBytes) || (!skipsPacer && !passesPacer(isSlow))) {
+                // The bytes of a raw SASL message are no API key.
+                RequestKind kind = session.isAuthenticated() && !session.expectsRawMessage()
+                        ? frames.classifyRequest(frameBytes)
+                        : RequestKind.EXCLUSIVE;
+                if (!canStartRequest(kind, frameBytes) || (!skipsPacer && !passesPacer(isSlow))) {
                     break;
                 }
                 skipsPacer = false;
-                startRequest(frameBytes, isSlow);
+                startRequest(kind, frameBytes, isSlow);
             }
             boolean hasCompleteFrame = frameBytes != FrameReader.INCOMPLETE;
             if (isClosed() && !hasCompleteFrame) {
@@ -401,34 +474,18 @@ public final class ClientConnection {
         memory.setInputBytes(shard.getRequestBudget(), frames.getUnreservedBytes());
     }
 
-    private boolean canStartRequest(int frameBytes) {
+    private boolean canStartRequest(RequestKind kind, int frameBytes) {
+        return acceptsWork()
+                && !paced
+                && migrationTarget == null
+                && requests.canAddRequest(kind, frameBytes, memory.getInFlightBytes(), shard.getRequestBudget());
+    }
+
+    private boolean acceptsWork() {
         if (!shard.getProcessor().isReady()) {
             throttleRequests(READINESS_INTERVAL_MS);
         }
-        if (throttled || paced || migrationTarget != null || memory.getUnwrittenBytes() >= limits.maxUnwrittenBytes()) {
-            return false;
-        }
-        return exchanges.isEmpty()
-                || canStartGroupRequest(frameBytes)
-                || (frames.isProduceFrame()
-                        && exchanges.getLast().allowsPipelining()
-                        && exchanges.size() < limits.maxRequestCount()
-                        && memory.getInFlightBytes() < limits.maxRequestBytes());
-    }
-
-    /** Otherwise a consumer's asynchronous commits would take one upload each, and its heartbeats would queue behind them. */
-    private boolean canStartGroupRequest(int frameBytes) {
-        return exchanges.getFirst().isApplied
-                && (exchanges.getLast().isApplied || exchanges.getLast().isComplete())
-                && frames.isCommitOrHeartbeatFrame()
-                && exchanges.size() < MAX_GROUP_REQUEST_COUNT
-                && (!exceedsUnchargedBytes(frameBytes)
-                        || (hasRequestBudget() && memory.getInFlightBytes() < limits.maxRequestBytes()));
-    }
-
-    private boolean exceedsUnchargedBytes(int frameBytes) {
-        return exchanges.stream().mapToLong(exchange -> exchange.frameBytes).sum() + frameBytes
-                > MAX_UNCHARGED_GROUP_REQUEST_BYTES;
+        return !throttled && memory.getUnwrittenBytes() < limits.maxUnwrittenBytes();
     }
 
     private boolean passesPacer(boolean isSlowProduce) {
@@ -441,38 +498,43 @@ public final class ClientConnection {
         return !paced;
     }
 
-    private void startRequest(int frameBytes, boolean isSlowProduce) {
+    private void startRequest(RequestKind kind, int frameBytes, boolean isSlowProduce) {
         lastFrameBytes = frameBytes;
         previousArrivalNanos = lastArrivalNanos;
         lastArrivalNanos = inputArrival.getArrivalNanos();
-        boolean isProduce = frames.isProduceFrame();
         int reservedBytes = Math.min(frameBytes, admission.getReservedBytes());
         ByteBuf frame = frames.takeFrame(frameBytes);
         try {
             short apiKey = frame.getShort(frame.readerIndex());
-            Exchange exchange = shard.getProcessor().parseRequest(this, frame);
-            exchange.frameBytes = frameBytes;
-            // Other requests can wait for as long as their client chooses, so they must not hold the producers' budget.
-            if (isProduce) {
-                exchange.chargedBytes = frameBytes + ConnectionMemory.TRACKING_BYTES;
+            Exchange exchange = kind == RequestKind.INDEPENDENT && !requests.isEmpty()
+                    ? new DeferredRequest(this, ByteBufUtil.getBytes(frame))
+                    : shard.getProcessor().parseRequest(this, frame);
+            exchange.chargedBytes = requests.computeChargeBytes(kind, frameBytes);
+            if (kind == RequestKind.PRODUCE) {
                 exchange.reservedBytes = reservedBytes;
                 exchange.reservation = admission.finishFrame(frameBytes);
                 exchange.pacingRelease = isSlowProduce ? shard.getPacer().chargeBacklogRequest(frameBytes) : null;
-                memory.chargeRequest(shard.getRequestBudget(), exchange);
             } else {
                 admission.cancelFrame();
-                if (!exchanges.isEmpty() && exceedsUnchargedBytes(frameBytes)) {
-                    exchange.chargedBytes = GROUP_REQUEST_CHARGE_FACTOR * frameBytes;
-                    memory.chargeRequest(shard.getRequestBudget(), exchange);
-                }
             }
+            memory.chargeRequest(shard.getRequestBudget(), exchange);
             startedRequestCount++;
             shard.getMetrics().recordRequest(exchange, apiKey);
             shard.getMetrics().receivedBytes().add(frameBytes);
-            exchanges.addLast(exchange);
+            requests.addLast(exchange, kind, frameBytes);
             exchange.start();
+            reviewDelayedResponse();
         } finally {
             frame.release();
+        }
+    }
+
+    private void startDeferredRequest() {
+        if (requests.peekFirst() instanceof DeferredRequest deferred && !isClosed() && acceptsWork()) {
+            Exchange exchange = shard.getProcessor().parseRequest(this, Unpooled.wrappedBuffer(deferred.getFrame()));
+            memory.releaseRequest(shard.getRequestBudget(), deferred);
+            requests.replaceFirst(exchange);
+            exchange.start();
         }
     }
 
@@ -492,7 +554,7 @@ public final class ClientConnection {
 
     /** A slow link would cause a read for every packet, so it is read at intervals, and not on a shard if possible. */
     private void deferLongUpload() {
-        if (migrationTarget != null || !exchanges.isEmpty() || !reading) {
+        if (migrationTarget != null || !requests.isEmpty() || !reading) {
             return;
         }
         migrationTarget = shardState == null && frames.isProduceFrame() ? shard.findConnectionLoop() : null;

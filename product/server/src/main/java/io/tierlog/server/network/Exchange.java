@@ -3,14 +3,19 @@ package io.tierlog.server.network;
 import org.jspecify.annotations.Nullable;
 
 /** One request in flight and its response. Used on the shard of its connection. */
-public abstract class Exchange {
+public abstract class Exchange implements PacedRequest {
     private final ClientConnection connection;
     private boolean complete;
+    private boolean paceable;
+    RequestKind kind = RequestKind.EXCLUSIVE;
     int chargedBytes;
     int frameBytes;
 
-    /** See {@link ClientConnection#createAppliedListener}. */
-    boolean isApplied;
+    /** See {@link ClientConnection#createOrderListener}. */
+    boolean isOrdered;
+
+    /** Set only by {@link #enablePacing}. */
+    long startNanos;
 
     /** The memory of a frame that took several reads, which is released with the response. */
     FrameBudget.@Nullable Reservation reservation;
@@ -25,6 +30,8 @@ public abstract class Exchange {
     /** When the request started, or 0 if its latency is not measured. */
     long sampledStartNanos;
 
+    long sampledCompletionNanos;
+
     protected Exchange(ClientConnection connection) {
         this.connection = connection;
     }
@@ -32,9 +39,9 @@ public abstract class Exchange {
     /** Starts the work, which ends with one call of {@link #markComplete}, possibly within this call. Must not throw. */
     protected abstract void start();
 
-    /** Returns whether a following Produce request may start before this one is answered. */
+    /** Returns whether this request takes effect before any that starts now, although it is not complete. */
     protected boolean allowsPipelining() {
-        return false;
+        return isOrdered;
     }
 
     /** Writes the response, if there is one, and releases all buffers. Called once, on a closed connection too. */
@@ -55,12 +62,34 @@ public abstract class Exchange {
         connection.close();
     }
 
-    protected final void markComplete() {
-        complete = true;
-        connection.scheduleFlush();
+    /** Lets {@link ResponsePacer} delay the response. Called within {@link #start}, for a write that waits for the bucket. */
+    protected final void enablePacing(BatchSummary batches) {
+        paceable = true;
+        connection.startPacing(this, batches);
     }
 
-    final boolean isComplete() {
+    /** Ends the delay of this response and of those before it, at the latest when this request completes. */
+    protected final void disablePacing() {
+        paceable = false;
+    }
+
+    protected final void markComplete() {
+        complete = true;
+        connection.recordCompletion(this);
+    }
+
+    @Override
+    public final boolean isComplete() {
         return complete;
+    }
+
+    @Override
+    public final boolean allowsPacing() {
+        return paceable;
+    }
+
+    @Override
+    public final long getStartNanos() {
+        return startNanos;
     }
 }

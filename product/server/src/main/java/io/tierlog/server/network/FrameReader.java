@@ -103,11 +103,13 @@ final class FrameReader {
         return getApiKey() == ApiKeys.PRODUCE.id;
     }
 
-    boolean isCommitOrHeartbeatFrame() {
-        short apiKey = getApiKey();
-        return apiKey == ApiKeys.OFFSET_COMMIT.id
-                || apiKey == ApiKeys.HEARTBEAT.id
-                || apiKey == ApiKeys.CONSUMER_GROUP_HEARTBEAT.id;
+    /** Returns the kind of the next frame, which is complete. */
+    RequestKind classifyRequest(int frameBytes) {
+        ByteBuf input = Objects.requireNonNull(buffer);
+        return RequestKind.classifyRequest(
+                input,
+                input.readerIndex() + Integer.BYTES,
+                Math.min(frameBytes, input.readableBytes() - Integer.BYTES));
     }
 
     private short getApiKey() {

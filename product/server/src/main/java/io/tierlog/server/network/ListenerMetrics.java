@@ -2,6 +2,7 @@ package io.tierlog.server.network;
 
 import io.tierlog.common.Histogram;
 import io.tierlog.common.Metrics;
+import io.tierlog.common.ProduceStage;
 import java.net.SocketAddress;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;
@@ -16,6 +17,7 @@ record ListenerMetrics(
         LongAdder fetchRequests,
         LongAdder otherRequests,
         Histogram produceDuration,
+        Histogram pacingDuration,
         LongAdder receivedBytes,
         LongAdder sentBytes,
         LongAdder rejectedConnections,
@@ -46,9 +48,17 @@ record ListenerMetrics(
         }
     }
 
+    void recordCompletion(Exchange exchange) {
+        if (exchange.sampledStartNanos != 0) {
+            exchange.sampledCompletionNanos = System.nanoTime();
+        }
+    }
+
     void recordResponse(Exchange exchange) {
         if (exchange.sampledStartNanos != 0) {
-            produceDuration.recordDuration(System.nanoTime() - exchange.sampledStartNanos);
+            long nowNanos = System.nanoTime();
+            produceDuration.recordDuration(nowNanos - exchange.sampledStartNanos);
+            pacingDuration.recordDuration(nowNanos - exchange.sampledCompletionNanos);
         }
     }
 
@@ -74,6 +84,7 @@ record ListenerMetrics(
                         "client_produce_seconds",
                         "Time from the start of a Produce request to its response, for one request in "
                                 + SAMPLING_INTERVAL),
+                ProduceStage.PACING.createHistogram(metrics),
                 metrics.createCounter("client_received_bytes_total", "Request bytes received from clients"),
                 metrics.createCounter("client_sent_bytes_total", "Response bytes sent to clients"),
                 metrics.createCounter(

@@ -139,10 +139,15 @@ final class ListenerShard {
 
     void close() {
         closed = true;
+        connections.forEach(ClientConnection::reviewDelayedResponse);
         flushFirst(immediateFlushQueue, immediateFlushQueue.size());
         flushFirst(flushQueue, flushQueue.size());
         List.copyOf(connections).forEach(ClientConnection::close);
         readBuffer.release();
+    }
+
+    boolean isClosed() {
+        return closed;
     }
 
     void countProduceRequest() {

@@ -15,6 +15,10 @@ final class MemoryBudget {
         return usedBytes.getPlain() < limitBytes;
     }
 
+    boolean isBelowHalf() {
+        return usedBytes.getPlain() < limitBytes / 2;
+    }
+
     /** Adds {@code bytes}, which is negative for a release. */
     void addBytes(long bytes) {
         usedBytes.setOpaque(usedBytes.getPlain() + bytes);

@@ -27,6 +27,7 @@ final class PartitionAppend implements AppendCallback {
     private @Nullable ProduceExchange exchange;
     private @Nullable PartitionId partitionId;
     private @Nullable RequestException failure;
+    private boolean remoteAckEnabled;
     private long baseOffset = -1;
     private long logAppendTimeMs = -1;
     private long logStartOffset = -1;
@@ -50,8 +51,9 @@ final class PartitionAppend implements AppendCallback {
         String name = topicById == null ? Objects.requireNonNull(topic.name()) : topicById.name();
         permissions.requireTopic(name, AclOperation.WRITE);
         ImageQueries.requireUserTopic(name, "write to");
-        partitionId = ImageQueries.requirePartition(
-                topicById == null ? ImageQueries.requireTopic(image, name) : topicById, index);
+        Topic resolvedTopic = topicById == null ? ImageQueries.requireTopic(image, name) : topicById;
+        partitionId = ImageQueries.requirePartition(resolvedTopic, index);
+        remoteAckEnabled = resolvedTopic.config().remoteAckEnabled();
         return partitionId;
     }
 
@@ -63,6 +65,18 @@ final class PartitionAppend implements AppendCallback {
 
     int getRecordsBytes() {
         return recordsBytes;
+    }
+
+    /** Returns the setting of the topic that {@link #resolvePartition} has found. */
+    boolean isRemoteAckEnabled() {
+        return remoteAckEnabled;
+    }
+
+    /** Returns the count in the batch header, which is not validated yet, or 0 without a header. */
+    int getDeclaredRecordCount(ByteBuf frame) {
+        return recordsBytes < RecordBatches.HEADER_BYTES
+                ? 0
+                : Math.max(RecordBatches.getRecordCount(frame, recordsIndex), 0);
     }
 
     boolean hasZstdRecords(ByteBuf frame) {
@@ -96,7 +110,7 @@ final class PartitionAppend implements AppendCallback {
             Partition partition = owner.getImage().getPartition(partitionId);
             logStartOffset = partition == null ? -1 : partition.remoteLog().logStartOffset();
         }
-        owner.finishAppend(0);
+        owner.failAppend();
     }
 
     @Nullable

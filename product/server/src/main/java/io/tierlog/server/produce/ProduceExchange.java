@@ -8,6 +8,7 @@ import io.tierlog.metadata.MetadataImage;
 import io.tierlog.metadata.access.AccessControl;
 import io.tierlog.metadata.access.Permissions;
 import io.tierlog.server.api.ShardMetadata;
+import io.tierlog.server.network.BatchSummary;
 import io.tierlog.server.network.ClientConnection;
 import io.tierlog.server.network.Exchange;
 import io.tierlog.server.network.ResponseWriter;
@@ -90,6 +91,9 @@ public final class ProduceExchange extends Exchange {
         // The extra count keeps the request incomplete while appends finish within their calls.
         pendingCount = appends.size() + 1;
         if (resolvePartitions()) {
+            if (isPaceable()) {
+                enablePacing(summarizeBatches());
+            }
             startAppends(0);
         } else {
             // The topic may be newer than this broker's image.
@@ -129,6 +133,11 @@ public final class ProduceExchange extends Exchange {
         return appends.size() == 1 && getConnection().isRoundTripBound();
     }
 
+    void failAppend() {
+        disablePacing();
+        finishAppend(0);
+    }
+
     void finishAppend(int appendThrottleTimeMs) {
         throttleTimeMs = Math.max(throttleTimeMs, appendThrottleTimeMs);
         if (--pendingCount == 0) {
@@ -136,6 +145,29 @@ public final class ProduceExchange extends Exchange {
         } else if (sliceCompletion != null && pendingCount == unstartedCount) {
             sliceCompletion.complete(true);
         }
+    }
+
+    /** A transaction's readers wait for its commit, which waits for every response, so pacing could only delay them. */
+    private boolean isPaceable() {
+        if (header.acks() != ACKS_ALL || header.transactionalId() != null || quotaThrottleTimeMs > 0) {
+            return false;
+        }
+        for (PartitionAppend append : appends) {
+            if (!append.isRemoteAckEnabled()) {
+                return false;
+            }
+        }
+        return !appends.isEmpty();
+    }
+
+    private BatchSummary summarizeBatches() {
+        long recordCount = 0;
+        PartitionAppend largest = appends.getFirst();
+        for (PartitionAppend append : appends) {
+            recordCount += append.getDeclaredRecordCount(frame);
+            largest = append.getRecordsBytes() > largest.getRecordsBytes() ? append : largest;
+        }
+        return new BatchSummary(recordCount, largest.getRecordsBytes(), largest.getDeclaredRecordCount(frame));
     }
 
     private void chargeQuota() {

@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.common.protocol.ApiKeys;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -31,7 +32,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class KafkaListenerTest {
     private static final int PRODUCE = 0;
-    private static final int OTHER = 3;
+    private static final int OTHER = ApiKeys.CREATE_TOPICS.id;
     private static final int MAX_CONNECTIONS = 8;
     private static final int MAX_CONNECTION_REQUESTS = 4;
     private static final int BUDGET_BYTES = 2 << 20;
@@ -527,7 +528,7 @@ class KafkaListenerTest {
         return socket;
     }
 
-    private static byte[] encodeFrame(int apiKey, int requestId, byte[] payload) {
+    static byte[] encodeFrame(int apiKey, int requestId, byte[] payload) {
         return ByteBuffer.allocate(10 + payload.length)
                 .putInt(6 + payload.length)
                 .putShort((short) apiKey)
@@ -536,13 +537,13 @@ class KafkaListenerTest {
                 .array();
     }
 
-    private static void sendBytes(Socket socket, byte[]... parts) throws IOException {
+    static void sendBytes(Socket socket, byte[]... parts) throws IOException {
         ByteArrayOutputStream stream = new ByteArrayOutputStream();
         Arrays.stream(parts).forEach(stream::writeBytes);
         stream.writeTo(socket.getOutputStream());
     }
 
-    private static byte[] readResponse(Socket socket, int expectedRequestId) throws IOException {
+    static byte[] readResponse(Socket socket, int expectedRequestId) throws IOException {
         DataInputStream input = new DataInputStream(socket.getInputStream());
         int sizeBytes = input.readInt();
         assertThat(input.readInt()).isEqualTo(expectedRequestId);

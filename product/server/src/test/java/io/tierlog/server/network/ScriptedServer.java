@@ -5,10 +5,12 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.UnpooledByteBufAllocator;
 import io.tierlog.common.Endpoint;
 import io.tierlog.common.Metrics;
+import io.tierlog.common.io.Clock;
 import io.tierlog.common.io.EventLoop;
 import io.tierlog.common.io.NodeEnvironment;
 import io.tierlog.runtime.system.SystemEnvironment;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -29,12 +31,16 @@ import java.util.function.Consumer;
 final class ScriptedServer implements AutoCloseable {
     static final Duration TIMEOUT = Duration.ofSeconds(60);
 
+    /** A Produce request whose payload is this key and one byte, its record count, allows pacing. */
+    static final long PACED_PAYLOAD_KEY = 0x7061636564L;
+
     /** A request that the listener has started. */
     final class Request extends Exchange {
         final int shardIndex;
         final boolean produce;
         final int requestId;
         final byte[] payload;
+        final Runnable orderListener;
         private byte[] response = new byte[0];
 
         Request(int shardIndex, ClientConnection connection, ByteBuf frame) {
@@ -43,6 +49,7 @@ final class ScriptedServer implements AutoCloseable {
             this.produce = frame.readShort() == 0;
             this.requestId = frame.readInt();
             this.payload = ByteBufUtil.getBytes(frame);
+            this.orderListener = connection.createOrderListener();
         }
 
         /** Completes the request; a null {@code body} writes no response. */
@@ -53,18 +60,31 @@ final class ScriptedServer implements AutoCloseable {
             });
         }
 
+        void respondWithError() {
+            runOnShard(_ -> {
+                disablePacing();
+                markComplete();
+            });
+        }
+
         void runOnShard(Consumer<ClientConnection> action) {
             loops.get(shardIndex).execute(() -> action.accept(getConnection()));
         }
 
         @Override
         protected void start() {
+            if (produce
+                    && payload.length == Long.BYTES + 1
+                    && ByteBuffer.wrap(payload).getLong() == PACED_PAYLOAD_KEY) {
+                int recordCount = payload[Long.BYTES];
+                enablePacing(new BatchSummary(recordCount, 100 * recordCount, recordCount));
+            }
             startedRequests.add(this);
         }
 
         @Override
         protected boolean allowsPipelining() {
-            return produce;
+            return produce || super.allowsPipelining();
         }
 
         @Override
@@ -97,9 +117,15 @@ final class ScriptedServer implements AutoCloseable {
 
     /** With {@code hasConnectionLoops}, the shard indexes 2 and 3 are the connection loops of the shards 0 and 1. */
     ScriptedServer(ListenerConfig config, ListenerSecurity security, boolean hasConnectionLoops) throws IOException {
+        this(config, security, hasConnectionLoops, null);
+    }
+
+    /** The listener reads {@code clock}, unless that is null. Its timers always run in real time. */
+    ScriptedServer(ListenerConfig config, ListenerSecurity security, boolean hasConnectionLoops, Clock clock)
+            throws IOException {
         NodeEnvironment real = system.getEnvironment();
         NodeEnvironment environment = new NodeEnvironment(
-                real.clock(),
+                clock != null ? clock : real.clock(),
                 real.random(),
                 real.threads(),
                 real.disk(),
@@ -129,6 +155,10 @@ final class ScriptedServer implements AutoCloseable {
 
     int getPort() {
         return listener.getPort();
+    }
+
+    void closeListener() {
+        listener.close();
     }
 
     long getMetric(String name) {
