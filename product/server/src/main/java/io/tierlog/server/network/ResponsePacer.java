@@ -8,7 +8,7 @@ import java.util.Collection;
  * regular intervals, also during a slow PUT. It does no I/O, and is owned by the connection's shard. See
  * journal/reply-pacing.md.
  */
-class ResponsePacer {
+final class ResponsePacer {
     /** The limit of requests in flight of an idempotent producer, and the default of most clients. */
     static final int WINDOW_SIZE = 5;
 
