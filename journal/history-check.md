@@ -17,7 +17,8 @@ are evicted after 1 s, 4 MiB segments that stay local for 60 s, 20 s retention, 
 | 1 `acks=all` and 1 `acks=1` producer without retries | Every broker error reaches the history; uncommitted records exist that must be truncated |
 | 3 live consumers, 3 that replay random ranges, 3 that seek to just after the newest acknowledgement | Two of each three have a rack, and so read from followers. All have `auto.offset.reset=none` and `check.crcs` |
 | 2 groups (classic and KIP-848), each with a member that keeps rejoining | Each commit carries a unique id as its metadata |
-| Admin clients | All six kinds of ListOffsets, DeleteRecords, committed offsets |
+| 1 live `read_committed` consumer | Since [reads above the stored end](reads-above-the-stored-end.md), only it shows which unacknowledged records must survive every disk |
+| Admin clients | All six kinds of ListOffsets, the latest offset for `read_committed` too, DeleteRecords, committed offsets, ISRs |
 | On a secured cluster, 3 clients of a user who has only Describe | They write, read and delete, also at brokers that have just restarted or lost their disk |
 | 1 writer and 3 scanners of a compacted topic; 3 transactional producers and 4 `read_committed` consumers | They have their own topics, and read from leaders, followers and readers |
 | 1 operator client | Holds, purges, deletes and undeletes one new topic after another, and reads the audit log at the end |
@@ -50,6 +51,7 @@ time is the highest offset that any `acks=all` response, read or ListOffsets ans
 | A partition has one committing member | No commit is acknowledged that started after another member received the partition, if that member has an acknowledged commit of it | `COMMIT_BY_REPLACED_MEMBER` |
 | A surviving copy is never given up | Each record inside a reported gap is neither in the bucket nor on a disk that was read after the loss | `SURVIVING_COPY_GIVEN_UP` |
 | The recovery point | No gap has a record that was acknowledged with `remote.ack.enable` or, on a healthy store, 2 s before the loss. Tail objects continue the segments | `EARLY_ACKNOWLEDGEMENT`, `RECOVERY_POINT_MISSED`, `HOLE_IN_TAIL` |
+| A crash skips only the margin, and loses only what `read_uncommitted` has returned | [The rules for skips](../docs/history-check.md#skips). No gap has a record that `read_committed` has returned or listed, or a visible one beyond the margin | `SKIPPED_OFFSET`, `LOST_RECORD`, `EARLY_ACKNOWLEDGEMENT` |
 | Compaction keeps each key's latest state | A complete scan has each acknowledged write that no other has followed, and no value without its tombstone | `LOST_RECORD`, `LOST_TOMBSTONE` |
 | Transactions are atomic | No record is read before its commit was requested. A transaction that is acknowledged, or seen anywhere, is whole for every consumer, with its group's offset | `NON_ATOMIC_TRANSACTION` |
 | Holds, purges and undeletes | No removal of held records is accepted. An undelete returns the records above the purge, and the audit log has each acknowledged hold and purge | `UNJUSTIFIED_DELETION`, `LOST_RECORD`, `LOST_AUDIT_EVENT` |
@@ -58,7 +60,7 @@ time is the highest offset that any `acks=all` response, read or ListOffsets ans
 | Permissions hold during faults | No call without permission succeeds; no user with permission is refused | `UNAUTHORIZED_ACCESS`, `NON_RETRIABLE_ERROR` |
 | A fault costs only time | No producer, live consumer, group or kind of query is without success on a partition for 90 s; live consumers and groups reach the end | `NO_PROGRESS` |
 
-`HistoryCheckerTest` has a history for each kind of violation, and for each uncertain outcome that must be accepted.
+`HistoryCheckerTest` and `ReadAheadCheckTest` have a history for each kind of violation, and for each uncertain outcome that must be accepted.
 
 Not visible in a history: bounded memory, latency, orphaned objects, retention by size, and a recovery beside
 isolated replicas. Errors that a stock client retries by itself show only as a stall. Fetched commits are checked one way only

@@ -2,6 +2,8 @@ package io.tierlog.systemtests.history;
 
 import io.tierlog.systemtests.history.checker.CheckReport;
 import io.tierlog.systemtests.history.checker.HistoryChecker;
+import io.tierlog.systemtests.history.checker.ReportedCrash;
+import io.tierlog.systemtests.history.event.Event;
 import io.tierlog.systemtests.history.recorder.HistoryRecorder;
 import io.tierlog.systemtests.history.recorder.RecorderConfig;
 import java.io.IOException;
@@ -10,6 +12,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Properties;
@@ -41,6 +44,7 @@ public final class HistoryCheckCommand {
 
     public static void main(String[] arguments) {
         System.exit(new CommandLine(new HistoryCheckCommand())
+                .registerConverter(ReportedCrash.class, ReportedCrash::parseCrash)
                 .setExecutionExceptionHandler((failure, command, _) -> {
                     command.getErr().println("history-check: " + failure);
                     return 1;
@@ -99,6 +103,14 @@ public final class HistoryCheckCommand {
                 description = "One consumer group for each.")
         List<String> groupProtocols = RecorderConfig.ALL_GROUP_PROTOCOLS;
 
+        @Option(
+                names = "--remote-ack",
+                arity = "1",
+                paramLabel = "true|false",
+                description =
+                        "Whether the topics have remote.ack.enable during the faults. Only then may a crash skip offsets.")
+        boolean remoteAckOnly = true;
+
         @Option(names = "--prefix", paramLabel = "NAME", description = "The start of the topic and group names.")
         String namePrefix = "history-" + Instant.now().getEpochSecond();
 
@@ -125,6 +137,9 @@ public final class HistoryCheckCommand {
                 fileClosed.join();
             }));
             try (HistoryRecorder recorder = HistoryRecorder.startRecording(config, file)) {
+                if (remoteAckOnly) {
+                    recorder.writeEvent(new Event.RemoteAckOnly());
+                }
                 System.out.println("The load has started");
                 boolean stoppedEarly = stopRequested.await(durationSeconds, TimeUnit.SECONDS);
                 System.out.println(
@@ -165,9 +180,17 @@ public final class HistoryCheckCommand {
                 description = "The longest time that a client may go without success.")
         long maxStallSeconds = HistoryChecker.DEFAULT_MAX_STALL.toSeconds();
 
+        @Option(
+                names = "--crash",
+                paramLabel = "BROKER_ID,START_TIME,END_TIME",
+                description =
+                        "A broker was killed or lost power between these times, such as 2026-05-01T08:00:00.250Z. Repeatable.")
+        List<ReportedCrash> crashes = new ArrayList<>();
+
         @Override
         public Integer call() throws IOException {
-            CheckReport report = HistoryChecker.checkHistory(file, Duration.ofSeconds(maxStallSeconds));
+            CheckReport report =
+                    HistoryChecker.checkHistory(file, Duration.ofSeconds(maxStallSeconds), List.of(), crashes);
             System.out.println(report.formatText());
             return report.getViolationKinds().isEmpty() ? 0 : 1;
         }

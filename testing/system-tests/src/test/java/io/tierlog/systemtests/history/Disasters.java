@@ -57,14 +57,14 @@ final class Disasters {
     void unmountDisks(NodeName[] brokers) throws Exception {
         target.waitForRecovery();
         long startNanos = recorder.getTimeNanos();
-        cluster.killNodes(brokers);
+        target.killNodes(brokers);
         Map<NodeName, Path> disks = new HashMap<>();
         for (NodeName broker : brokers) {
             Path directory = target.getDataDirectory(broker);
             disks.put(broker, Files.move(directory, directory.resolveSibling("unmounted-data")));
         }
         target.startNodes(brokers);
-        cluster.killNodes(brokers);
+        target.killNodes(brokers);
         for (NodeName broker : brokers) {
             target.replaceDisk(broker, disks.get(broker));
         }
@@ -76,7 +76,7 @@ final class Disasters {
     /** Starts the brokers while their checkpoints cannot be opened, and then again. Nothing may be lost. */
     void makeCheckpointsInaccessible(NodeName[] brokers) throws Exception {
         long startNanos = recorder.getTimeNanos();
-        cluster.killNodes(brokers);
+        target.killNodes(brokers);
         Map<Path, Path> movedFiles = new HashMap<>();
         for (NodeName broker : brokers) {
             try (Stream<Path> paths = Files.walk(target.getDataDirectory(broker))) {
@@ -111,9 +111,9 @@ final class Disasters {
         target.waitForRecovery();
         Map<PartitionId, Integer> partitionIndexes = fetchPartitionIndexes();
         long startNanos = recorder.getTimeNanos();
-        cluster.killNodes(brokers);
+        target.killNodes(brokers);
         for (int index = 1; index < brokers.length; index++) {
-            cluster.eraseNodes(brokers[index]);
+            target.eraseNodes(brokers[index]);
         }
         recordSurvivors(partitionIndexes, brokers);
         target.startNodes(brokers);
@@ -142,7 +142,7 @@ final class Disasters {
             Thread.sleep(300);
         }
         long startNanos = recorder.getTimeNanos();
-        cluster.eraseNodes(brokers);
+        target.eraseNodes(brokers);
         recordSurvivors(partitionIndexes, brokers);
         target.startNodes(brokers);
         recoverPartitions(startNanos);
@@ -158,15 +158,15 @@ final class Disasters {
         Thread.sleep(3000);
         long startNanos = recorder.getTimeNanos();
         long committedEndOffset = cluster.getClients().getOffset(partition, OffsetSpec.latest());
-        cluster.killNodes(brokers);
+        target.killNodes(brokers);
         Path lateDisk = target.copyDisk(leader, "late-data");
-        cluster.eraseNodes(brokers);
+        target.eraseNodes(brokers);
         cluster.getStoreFaults().setRules();
         recordSurvivors(partitionIndexes, brokers);
         target.startNodes(brokers);
         recoverPartitions(startNanos);
 
-        cluster.killNodes(leader);
+        target.killNodes(leader);
         target.replaceDisk(leader, lateDisk);
         target.startNodes(leader);
         target.waitForRecovery();
@@ -192,7 +192,7 @@ final class Disasters {
 
     /** Returns every broker with a copy of its disk that is some seconds old, and recovers the partitions. */
     void rollBackDisks(NodeName[] brokers) throws Exception {
-        cluster.killNodes(brokers);
+        target.killNodes(brokers);
         Map<NodeName, Path> oldDisks = new HashMap<>();
         for (NodeName broker : brokers) {
             oldDisks.put(broker, target.copyDisk(broker, "old-data"));
@@ -204,13 +204,75 @@ final class Disasters {
         recorder.waitForWrites();
         Thread.sleep(3000);
         long startNanos = recorder.getTimeNanos();
-        cluster.killNodes(brokers);
+        target.killNodes(brokers);
         for (NodeName broker : brokers) {
             target.replaceDisk(broker, oldDisks.get(broker));
         }
         recordSurvivors(partitionIndexes, brokers);
         target.startNodes(brokers);
         recoverPartitions(startNanos);
+    }
+
+    /**
+     * Returns every broker with a copy of its disk from a store outage, which lacks records that consumers have read since. The
+     * controllers are down meanwhile, so nothing shows the loss. With {@code restoresControllers}, their disks are lost.
+     */
+    void rollBackDisksInStoreOutage(NodeName[] brokers, boolean restoresControllers) throws Exception {
+        Map<PartitionId, Integer> partitionIndexes = waitForReadAhead();
+        long startNanos = recorder.getTimeNanos();
+        target.killNodes(cluster.listNodes(Kind.CONTROLLER));
+        startStoreOutage();
+        cluster.pauseNodes(brokers);
+        Map<NodeName, Path> oldDisks = new HashMap<>();
+        for (NodeName broker : brokers) {
+            oldDisks.put(broker, target.copyDisk(broker, "old-data"));
+        }
+        cluster.resumeNodes(brokers);
+        recorder.waitForNewRead();
+        Thread.sleep(1000);
+        target.killNodes(brokers);
+        for (NodeName broker : brokers) {
+            target.replaceDisk(broker, oldDisks.get(broker));
+        }
+        cluster.getStoreFaults().setRules();
+        recordSurvivors(partitionIndexes, brokers);
+        if (restoresControllers) {
+            target.eraseNodes(cluster.listNodes(Kind.CONTROLLER));
+            restoreAndStartNodes();
+        } else {
+            target.startNodes(listNodesWithDisks());
+        }
+        target.excludeTimeSince(startNanos);
+        target.waitForRecovery();
+        if (restoresControllers) {
+            cluster.runCommand("enable-deletion").requireSuccess();
+        }
+    }
+
+    /** Erases every disk when consumers have read records that the bucket lacks, and recovers the partitions. */
+    void eraseDisksInStoreOutage(NodeName[] brokers) throws Exception {
+        Map<PartitionId, Integer> partitionIndexes = waitForReadAhead();
+        long startNanos = recorder.getTimeNanos();
+        startStoreOutage();
+        recorder.waitForNewRead();
+        Thread.sleep(1000);
+        target.eraseNodes(brokers);
+        cluster.getStoreFaults().setRules();
+        recordSurvivors(partitionIndexes, brokers);
+        target.startNodes(brokers);
+        recoverPartitions(startNanos);
+    }
+
+    /** Waits until the bucket has a record of each leader's epoch, and returns the partitions' indexes in the history. */
+    private Map<PartitionId, Integer> waitForReadAhead() throws Exception {
+        target.waitForRecovery();
+        Map<PartitionId, Integer> partitionIndexes = fetchPartitionIndexes();
+        recorder.waitForWrites();
+        return partitionIndexes;
+    }
+
+    private void startStoreOutage() throws IOException {
+        cluster.getStoreFaults().setRules(FaultRule.injectFault(Fault.RESET));
     }
 
     /** Runs {@code change} while no snapshot reaches the bucket, and then loses the controllers. Nothing may be lost. */
@@ -225,8 +287,8 @@ final class Disasters {
         target.waitForRecovery();
         recorder.waitForWrites();
         long startNanos = recorder.getTimeNanos();
-        cluster.killNodes(listNodesWithDisks());
-        cluster.eraseNodes(cluster.listNodes(Kind.CONTROLLER));
+        target.killNodes(listNodesWithDisks());
+        target.eraseNodes(cluster.listNodes(Kind.CONTROLLER));
         restoreAndStartNodes();
         target.excludeTimeSince(startNanos);
         target.waitForRecovery();
@@ -247,7 +309,7 @@ final class Disasters {
         Thread.sleep(5000);
         recorder.writeEvent(new Event.HealthyKill(recorder.getTimeNanos()));
         long startNanos = recorder.getTimeNanos();
-        cluster.eraseNodes(listNodesWithDisks());
+        target.eraseNodes(listNodesWithDisks());
         recordSurvivors(partitionIndexes, cluster.listNodes(Kind.BROKER));
         restoreAndStartNodes();
         recoverPartitions(startNanos);

@@ -4,13 +4,14 @@ import io.tierlog.cli.cluster.NodeName;
 import io.tierlog.systemtests.harness.Conditions;
 import io.tierlog.systemtests.harness.TestCluster;
 import io.tierlog.systemtests.history.checker.TimeInterval;
+import io.tierlog.systemtests.history.event.Event;
+import io.tierlog.systemtests.history.recorder.HistoryRecorder;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.ListTopicsOptions;
 import org.apache.kafka.common.utils.Utils;
@@ -21,12 +22,12 @@ final class FaultTarget {
     private static final Duration EXPECTED_START_DURATION = Duration.ofSeconds(5);
 
     private final TestCluster cluster;
-    private final LongSupplier historyClock;
+    private final HistoryRecorder recorder;
     private final List<TimeInterval> excludedIntervals = new ArrayList<>();
 
-    FaultTarget(TestCluster cluster, LongSupplier historyClock) {
+    FaultTarget(TestCluster cluster, HistoryRecorder recorder) {
         this.cluster = cluster;
-        this.historyClock = historyClock;
+        this.recorder = recorder;
     }
 
     /** Returns the disjoint intervals that do not count as stalls. */
@@ -36,7 +37,7 @@ final class FaultTarget {
 
     /** Excludes the time from {@code startNanos} until now. */
     void excludeTimeSince(long startNanos) {
-        long endNanos = historyClock.getAsLong();
+        long endNanos = recorder.getTimeNanos();
         if (endNanos > startNanos) {
             excludedIntervals.removeIf(interval -> interval.startNanos() >= startNanos);
             excludedIntervals.add(new TimeInterval(startNanos, endNanos));
@@ -45,9 +46,29 @@ final class FaultTarget {
 
     /** Excludes the part of the start that exceeds {@link #EXPECTED_START_DURATION}. */
     void startNodes(NodeName... nodes) throws Exception {
-        long expectedEndNanos = historyClock.getAsLong() + EXPECTED_START_DURATION.toNanos();
+        long expectedEndNanos = recorder.getTimeNanos() + EXPECTED_START_DURATION.toNanos();
         cluster.startNodes(nodes);
         excludeTimeSince(expectedEndNanos);
+    }
+
+    /** Records a crash of each running broker among {@code nodes}. */
+    void killNodes(NodeName... nodes) throws Exception {
+        List<NodeName> runningBrokers = new ArrayList<>();
+        for (NodeName node : nodes) {
+            if (node.kind() == NodeName.Kind.BROKER
+                    && cluster.getDirectory().getNode(node).findProcess().isPresent()) {
+                runningBrokers.add(node);
+            }
+        }
+        long startNanos = recorder.getTimeNanos();
+        cluster.killNodes(nodes);
+        long endNanos = recorder.getTimeNanos();
+        runningBrokers.forEach(broker -> recorder.writeEvent(new Event.BrokerCrash(broker.id(), startNanos, endNanos)));
+    }
+
+    void eraseNodes(NodeName... nodes) throws Exception {
+        killNodes(nodes);
+        cluster.eraseNodes(nodes);
     }
 
     /** Waits until every partition has its full ISR and no replica is being moved. */

@@ -117,6 +117,8 @@ abstract class HistoryFixture {
                 HistoryChecker.REMOTE_READS,
                 HistoryChecker.FOLLOWER_READS,
                 "records read by " + Event.Role.READER_CONSUMER,
+                "records read by " + Event.Role.COMMITTED_CONSUMER,
+                "ListOffsets answers: " + Event.QueryKind.LATEST_STABLE,
                 HistoryChecker.EXPIRED_RECORDS,
                 HistoryChecker.DELETED_RECORDS,
                 HistoryChecker.HELD_REMOVALS,

@@ -71,7 +71,10 @@ final class RandomFaults {
         ERASE_ALL_NODES,
         EXPORT_FROM_LATE_DISK,
         REMOVE_AND_ADD_CONTROLLER,
-        UNREGISTER_BROKER
+        UNREGISTER_BROKER,
+        ROLL_BACK_ALL_DISKS_IN_STORE_OUTAGE,
+        ROLL_BACK_ALL_DISKS_AND_RESTORE,
+        ERASE_ALL_DISKS_IN_STORE_OUTAGE
     }
 
     private final TestCluster cluster;
@@ -83,7 +86,7 @@ final class RandomFaults {
     RandomFaults(TestCluster cluster, HistoryRecorder recorder, long seed, boolean remoteAckOnly) {
         this.cluster = cluster;
         this.recorder = recorder;
-        target = new FaultTarget(cluster, recorder::getTimeNanos);
+        target = new FaultTarget(cluster, recorder);
         disasters = new Disasters(cluster, target, recorder, remoteAckOnly);
         random = new Random(seed);
     }
@@ -125,7 +128,7 @@ final class RandomFaults {
                         brokers.stream().filter(node -> !node.equals(leader)).toArray(NodeName[]::new);
                 cluster.pauseNodes(followers);
                 Thread.sleep(300);
-                cluster.killNodes(leader);
+                target.killNodes(leader);
                 cluster.resumeNodes(followers);
                 target.startNodes(leader);
             }
@@ -174,6 +177,11 @@ final class RandomFaults {
                         createStoreErrorRules().toArray(FaultRule[]::new));
             case ERASE_ALL_NODES -> disasters.eraseAllNodes();
             case ROLL_BACK_ALL_DISKS -> disasters.rollBackDisks(brokers.toArray(NodeName[]::new));
+            case ROLL_BACK_ALL_DISKS_IN_STORE_OUTAGE ->
+                disasters.rollBackDisksInStoreOutage(brokers.toArray(NodeName[]::new), false);
+            case ROLL_BACK_ALL_DISKS_AND_RESTORE ->
+                disasters.rollBackDisksInStoreOutage(brokers.toArray(NodeName[]::new), true);
+            case ERASE_ALL_DISKS_IN_STORE_OUTAGE -> disasters.eraseDisksInStoreOutage(brokers.toArray(NodeName[]::new));
             case RESTORE_AFTER_REASSIGNMENT ->
                 disasters.restoreControllers(() -> {
                     reassignPartitions();
@@ -195,7 +203,7 @@ final class RandomFaults {
     }
 
     private void killAndRestart(NodeName... nodes) throws Exception {
-        cluster.killNodes(nodes);
+        target.killNodes(nodes);
         Thread.sleep(random.nextLong(1500));
         target.startNodes(nodes);
     }
@@ -235,19 +243,19 @@ final class RandomFaults {
     /** The guarantees cover the loss of one disk at a time, so the cluster recovers before and after. */
     private void eraseAndRestart(NodeName node) throws Exception {
         target.waitForRecovery();
-        cluster.eraseNodes(node);
+        target.eraseNodes(node);
         target.startNodes(node);
         target.waitForRecovery();
     }
 
     /** Returns the broker with a copy of its disk that is some seconds old. */
     private void rollBackDisk(NodeName broker) throws Exception {
-        cluster.killNodes(broker);
+        target.killNodes(broker);
         Path copy = target.copyDisk(broker, "old-data");
         target.startNodes(broker);
         target.waitForRecovery();
         sleepDuringFault();
-        cluster.killNodes(broker);
+        target.killNodes(broker);
         target.replaceDisk(broker, copy);
         target.startNodes(broker);
         target.waitForRecovery();
@@ -310,7 +318,7 @@ final class RandomFaults {
                 "--config=" + cluster.getDirectory().getNode(broker).getConfigFile();
         String idOption = "--id=" + controller.id();
         Programs.runTierlog("controller", "remove", idOption, configOption).requireSuccess();
-        cluster.eraseNodes(controller);
+        target.eraseNodes(controller);
         killAndRestart(broker);
         Path logFile = cluster.getDirectory().getNode(controller).getLogFile();
         Files.move(logFile, logFile.resolveSibling("removed.log"), StandardCopyOption.REPLACE_EXISTING);
@@ -340,7 +348,7 @@ final class RandomFaults {
     }
 
     private void killAndWaitUntilFenced(NodeName broker) throws Exception {
-        cluster.killNodes(broker);
+        target.killNodes(broker);
         Conditions.waitUntil(
                 broker + " is fenced",
                 () -> cluster.getClients().getAdmin().describeCluster().nodes().get().stream()

@@ -34,6 +34,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.RecordBatch;
 
 /** Reads what the bucket and the disks hold at one moment, without asking a node, and returns it as history events. */
 final class SurvivingCopies {
@@ -75,7 +76,7 @@ final class SurvivingCopies {
         return events;
     }
 
-    /** Returns one {@link Event.StoredRecords} for each segment. The recovery of the logs changes {@code diskCopy}. */
+    /** Returns one {@link Event.StoredRecords} for each batch. The recovery of the logs changes {@code diskCopy}. */
     List<Event> readDisk(Path diskCopy) throws Exception {
         List<Event> events = new ArrayList<>();
         AtomicReference<Throwable> fatalError = new AtomicReference<>();
@@ -94,11 +95,7 @@ final class SurvivingCopies {
                                     () -> log.openSegment(segment, segment.getEndOffset()), loop)
                             .thenCompose(Function.identity())
                             .get();
-                    events.add(new Event.StoredRecords(
-                            partitionIndex,
-                            timeNanos,
-                            segment.getStartOffset(),
-                            readRecordIds(reader, segment.getStartOffset())));
+                    events.addAll(readRecords(partitionIndex, reader, segment.getStartOffset()));
                 }
             }
         }
@@ -125,16 +122,22 @@ final class SurvivingCopies {
         }
     }
 
-    private static int[] readRecordIds(SegmentReader reader, long startOffset) throws IOException {
-        IntArrayList recordIds = new IntArrayList();
-        while (startOffset + recordIds.size() < reader.getEndOffset()) {
-            ByteBuf batches = reader.readBatches(startOffset + recordIds.size(), reader.getEndOffset(), 1 << 20);
-            MemoryRecords.readableRecords(batches.nioBuffer())
-                    .records()
-                    .forEach(logRecord -> recordIds.add(logRecord.key().getInt()));
+    private List<Event> readRecords(int partitionIndex, SegmentReader reader, long startOffset) throws IOException {
+        List<Event> events = new ArrayList<>();
+        long offset = startOffset;
+        while (offset < reader.getEndOffset()) {
+            ByteBuf batches = reader.readBatches(offset, reader.getEndOffset(), 1 << 20);
+            for (RecordBatch batch :
+                    MemoryRecords.readableRecords(batches.nioBuffer()).batches()) {
+                IntArrayList recordIds = new IntArrayList();
+                batch.forEach(logRecord -> recordIds.add(logRecord.key().getInt()));
+                events.add(
+                        new Event.StoredRecords(partitionIndex, timeNanos, batch.baseOffset(), recordIds.toIntArray()));
+                offset = batch.nextOffset();
+            }
             batches.release();
         }
-        return recordIds.toIntArray();
+        return events;
     }
 
     private static long decodeEndOffset(String key, byte[] object) throws IOException {

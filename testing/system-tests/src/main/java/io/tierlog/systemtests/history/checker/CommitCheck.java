@@ -86,6 +86,9 @@ final class CommitCheck {
         }
         LowerBound appliedStartNanos = new LowerBound();
         applications.forEach(appliedStartNanos::addObservation);
+        // With remote.ack.enable, old disks can lose a commit that was fetched but never acknowledged, and no gap shows
+        // it.
+        NavigableSet<Long> lossTimesNanos = index.remoteAckOnly ? index.diskLossTimesNanos : index.commitLossTimesNanos;
 
         for (CommitFetch fetch : fetches) {
             Commit commit = commitsById.get(fetch.commitId());
@@ -97,7 +100,7 @@ final class CommitCheck {
                 reportFetch(ViolationKind.UNSENT_COMMIT, fetch, commit);
             } else if (getLatestEffectNanos(commit) < durableStartNanos.getValueBefore(fetch.startNanos())
                     || (getLatestEffectNanos(commit) < overwriteNanos
-                            && index.commitLossTimesNanos
+                            && lossTimesNanos
                                     .subSet(overwriteNanos, Math.max(overwriteNanos, fetch.endNanos()))
                                     .isEmpty())) {
                 reportFetch(ViolationKind.LOST_COMMIT, fetch, commit);

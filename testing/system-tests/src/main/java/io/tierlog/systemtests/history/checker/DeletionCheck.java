@@ -61,9 +61,13 @@ final class DeletionCheck {
         }
     }
 
-    /** The consumers ask only for offsets up to the committed end, so only a deletion justifies the error. */
+    /** The consumers ask only for offsets up to the committed end, so only a deletion, or the loss of their last records, justifies the error. */
     private void checkOutOfRange(Event.OutOfRange error) {
         report.addCount("out-of-range errors", 1);
+        SkipCheck.Skip skip = partition.findSkip(error.offset() - 1);
+        if (error.truncated() && skip != null && skip.followsDiskLoss() && error.endNanos() > skip.crashNanos()) {
+            return;
+        }
         long maxStartOffset = Math.min(
                 getMaxStartOffset(error.endNanos()),
                 partition.findAnswerAfter(QueryKind.EARLIEST, error.endNanos()).orElse(Long.MAX_VALUE));
@@ -78,7 +82,7 @@ final class DeletionCheck {
 
     private long getMaxStartOffset(long timeNanos) {
         long retentionNanos = TimeUnit.MILLISECONDS.toNanos(partition.partition.retentionMs());
-        return partition.skipGaps(
+        return partition.findNextUsableOffset(
                 Math.max(requestedStart.getValueBefore(timeNanos), sentEnd.getValueBefore(timeNanos - retentionNanos)));
     }
 }

@@ -21,7 +21,7 @@ final class ErrorCheck {
 
     private ErrorCheck() {}
 
-    static void checkCall(Event.Call call, CheckReport report) {
+    static void checkCall(Event.Call call, HistoryIndex index, CheckReport report) {
         Event.Failure failure = call.failure();
         if (failure == null) {
             if (call instanceof Event.UnauthorizedCall) {
@@ -41,6 +41,11 @@ final class ErrorCheck {
                 : switch (call) {
                     case Event.Commit _ -> MEMBERSHIP_ERRORS.contains(name);
                     case Event.EntityChange change -> !change.creation() && MISSING_ENTITY_ERRORS.contains(name);
+                    // A scan of the compacted partition has read records that were lost meanwhile.
+                    case Event.FailedPoll poll ->
+                        name.equals("LogTruncationException")
+                                && poll.client().startsWith(Event.KeyEvent.CLIENT_PREFIX)
+                                && index.findDiskLossBefore(poll.endNanos()) > poll.startNanos();
                     default -> false;
                 };
         if (!permitted) {

@@ -23,6 +23,8 @@ public final class HistoryChecker {
     public static final String UNDELETES = "undeleted topics";
     public static final String GAPS = "gaps";
     public static final String LOST_RECORDS = "records inside gaps";
+    public static final String SKIPS = "skips after a crash of every in-sync replica";
+    public static final String SKIPPED_RECORDS = "records inside skips, which only read_uncommitted returned";
     public static final String TAIL_SECTIONS = "sections of tail objects at a disk loss";
     public static final String REMOTE_ACKNOWLEDGEMENTS = "records acknowledged with remote.ack.enable";
     public static final String COMMITS = "acknowledged offset commits";
@@ -39,8 +41,9 @@ public final class HistoryChecker {
 
     private HistoryChecker() {}
 
-    public static CheckReport checkHistory(Path file, Duration maxStall) throws IOException {
-        return checkHistory(file, maxStall, List.of());
+    public static CheckReport checkHistory(Path file, Duration maxStall, List<TimeInterval> excludedIntervals)
+            throws IOException {
+        return checkHistory(file, maxStall, excludedIntervals, List.of());
     }
 
     /**
@@ -48,7 +51,8 @@ public final class HistoryChecker {
      *
      * @param excludedIntervals disjoint intervals that do not count towards {@code maxStall}
      */
-    public static CheckReport checkHistory(Path file, Duration maxStall, List<TimeInterval> excludedIntervals)
+    public static CheckReport checkHistory(
+            Path file, Duration maxStall, List<TimeInterval> excludedIntervals, List<ReportedCrash> crashes)
             throws IOException {
         HistoryIndex index = new HistoryIndex();
         GapIndex gaps = new GapIndex();
@@ -61,7 +65,9 @@ public final class HistoryChecker {
             throw new IOException(file + " is incomplete: the recorder did not finish");
         }
         CheckReport report = new CheckReport();
-        report.setStartTime(Instant.ofEpochMilli(index.startTimeMs));
+        Instant startTime = Instant.ofEpochMilli(index.startTimeMs);
+        crashes.forEach(crash -> index.addEvent(crash.createEvent(startTime)));
+        report.setStartTime(startTime);
         report.addCount("seconds of load", TimeUnit.NANOSECONDS.toSeconds(index.loadEndNanos));
         UndoCheck undoCheck = new UndoCheck(report);
         EntityCheck entityCheck = new EntityCheck(index, report);
@@ -83,9 +89,10 @@ public final class HistoryChecker {
             } else if (event instanceof Event.TransactionEvent transactionEvent) {
                 transactionCheck.checkEvent(transactionEvent);
             } else if (event instanceof Event.Call call) {
-                ErrorCheck.checkCall(call, report);
+                ErrorCheck.checkCall(call, index, report);
             }
         });
+        index.partitions.forEach(partition -> new SkipCheck(index, partition, report).findSkips());
         recordCheck.checkLogs();
         progressCheck.checkCompletion();
         undoCheck.checkAuditLog();

@@ -34,9 +34,11 @@ final class HistoryIndex {
     final Map<Integer, Long> keyOffsetsBySequence = new HashMap<>();
 
     final LowerBound acknowledgedKeyEnd = new LowerBound();
+    final List<Event.BrokerCrash> crashes = new ArrayList<>();
+    final NavigableSet<Long> diskLossTimesNanos = new TreeSet<>();
 
     private final List<Event.WorkloadGap> workloadGaps = new ArrayList<>();
-    private final NavigableSet<Long> diskLossTimesNanos = new TreeSet<>();
+
     long startTimeMs;
     long requestTimeoutNanos;
     long loadEndNanos;
@@ -54,6 +56,9 @@ final class HistoryIndex {
             case Event.ClientStart start -> roles.put(start.client(), start.role());
             case Event.PartitionCreation creation ->
                 partitions.add(new PartitionHistory(creation.partition(), creation.timeNanos()));
+            case Event.BrokerCrash crash -> crashes.add(crash);
+            case Event.IsrChange change ->
+                partitions.get(change.partition()).isrChanges.put(change.timeNanos(), change.brokerIds());
             case Event.DiskLoss loss -> diskLossTimesNanos.add(loss.timeNanos());
             case Event.StoredObject object ->
                 partitions.get(object.partition()).storedObjects.add(object);
@@ -73,8 +78,7 @@ final class HistoryIndex {
             case Event.FinalReadStart start -> finalReadStartNanos = start.timeNanos();
             case Event.HistoryEnd _ -> complete = true;
             case Send send -> addSend(send);
-            case Event.Read read ->
-                partitions.get(read.partition()).committedEnd.addObservation(read.endNanos(), read.getEndOffset());
+            case Event.Read read -> addRead(read);
             case Event.OutOfRange error ->
                 partitions.get(error.partition()).outOfRangeErrors.add(error);
             case Event.OffsetQuery query
@@ -143,6 +147,17 @@ final class HistoryIndex {
         return send.failure() == null && roles.get(send.client()) != Role.LEADER_ACKNOWLEDGED_PRODUCER;
     }
 
+    /** Returns whether acks=all has acknowledged the copy of {@code send} at {@code offset}, and not a retry after {@code lossNanos}. */
+    boolean isAcknowledgedAt(Send send, long offset, long lossNanos) {
+        return isDurable(send) && (send.offset() == offset || send.endNanos() <= lossNanos);
+    }
+
+    /** Returns whether {@code read} may only return records that the bucket has, given {@code remote.ack.enable}. */
+    boolean isStable(Event.Read read) {
+        Role role = roles.get(read.client());
+        return role == Role.COMMITTED_CONSUMER || role == Role.READER_CONSUMER;
+    }
+
     static <T> void setElement(List<@Nullable T> list, int index, T element) {
         while (list.size() <= index) {
             list.add(null);
@@ -153,7 +168,15 @@ final class HistoryIndex {
     private void addSend(Send send) {
         setElement(sends, send.recordId(), send);
         if (isDurable(send)) {
-            partitions.get(send.partition()).committedEnd.addObservation(send.endNanos(), send.offset() + 1);
+            partitions.get(send.partition()).addStableEnd(send.endNanos(), send.offset() + 1);
+        }
+    }
+
+    private void addRead(Event.Read read) {
+        PartitionHistory partition = partitions.get(read.partition());
+        partition.committedEnd.addObservation(read.endNanos(), read.getEndOffset());
+        if (isStable(read)) {
+            partition.addStableEnd(read.endNanos(), read.getEndOffset());
         }
     }
 

@@ -2,7 +2,6 @@ package io.tierlog.systemtests.history.checker;
 
 import io.tierlog.systemtests.history.event.Event;
 import io.tierlog.systemtests.history.event.Event.Send;
-import java.util.stream.LongStream;
 
 /**
  * Checks that the gaps of one partition skip only records that a loss of disks has left without a copy. That a loss
@@ -19,13 +18,13 @@ final class LossCheck {
         this.report = report;
     }
 
-    /** Also removes the lost records from the partition's log, since no later answer depends on them. */
+    /** Also removes the records of the gaps and skips from the partition's log, since no later answer depends on them. */
     void checkGaps() {
         for (Event.Gap gap : partition.gaps) {
             long lossNanos = index.findDiskLossBefore(gap.timeNanos());
             for (long offset = gap.startOffset(); offset < gap.endOffset(); offset++) {
                 Send send = partition.findRecord(offset);
-                if (send != null && (send.startNanos() > lossNanos || hasCopy(lossNanos, offset, send))) {
+                if (send != null && (send.startNanos() > lossNanos || partition.hasCopy(lossNanos, offset, send))) {
                     report.addViolation(
                             ViolationKind.SURVIVING_COPY_GIVEN_UP,
                             gap.timeNanos(),
@@ -34,28 +33,18 @@ final class LossCheck {
                 }
             }
             report.addCount(HistoryChecker.GAPS, 1);
-            LongStream.range(gap.startOffset(), gap.endOffset())
-                    .filter(offset -> partition.findRecord(offset) != null)
-                    .forEach(offset -> {
-                        partition.log.set((int) offset, null);
-                        report.addCount(HistoryChecker.LOST_RECORDS, 1);
-                    });
+            removeRecords(gap.startOffset(), gap.endOffset(), HistoryChecker.LOST_RECORDS);
         }
+        partition.skips.forEach(
+                skip -> removeRecords(skip.startOffset(), skip.endOffset(), HistoryChecker.SKIPPED_RECORDS));
     }
 
-    private boolean hasCopy(long lossNanos, long offset, Send send) {
-        return partition.storedObjects.stream()
-                        .anyMatch(object -> object.timeNanos() == lossNanos
-                                && object.startOffset() <= offset
-                                && offset < object.endOffset())
-                || partition.storedTails.stream()
-                        .anyMatch(section -> section.timeNanos() == lossNanos
-                                && section.startOffset() <= offset
-                                && offset < section.endOffset())
-                || partition.storedRecords.stream()
-                        .anyMatch(stored -> stored.timeNanos() == lossNanos
-                                && offset >= stored.firstOffset()
-                                && offset - stored.firstOffset() < stored.recordIds().length
-                                && stored.recordIds()[(int) (offset - stored.firstOffset())] == send.recordId());
+    private void removeRecords(long startOffset, long endOffset, String counter) {
+        for (long offset = startOffset; offset < endOffset; offset++) {
+            if (partition.findRecord(offset) != null) {
+                partition.log.set((int) offset, null);
+                report.addCount(counter, 1);
+            }
+        }
     }
 }

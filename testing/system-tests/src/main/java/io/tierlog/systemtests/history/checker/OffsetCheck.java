@@ -36,6 +36,11 @@ final class OffsetCheck {
                             ViolationKind.LATEST_OFFSET_TOO_LOW,
                             query,
                             partition.committedEnd.getValueBefore(query.startNanos()));
+                case LATEST_STABLE ->
+                    checkMinimum(
+                            ViolationKind.LATEST_OFFSET_TOO_LOW,
+                            query,
+                            partition.stableEnd.getValueBefore(query.startNanos()));
                 case EARLIEST ->
                     checkMinimum(ViolationKind.EARLIEST_OFFSET_TOO_LOW, query, partition.getMinStartOffset(query));
                 case LATEST_TIERED ->
@@ -63,11 +68,19 @@ final class OffsetCheck {
         Send send = partition.findRecord(lastOffset);
         // Only a record that was deleted or lost before anyone read it can stay unknown.
         if (send == null
-                ? lastOffset >= partition.logStart.getFinalValue() && !partition.isInGap(lastOffset)
+                ? lastOffset >= partition.logStart.getFinalValue()
+                        && !partition.isInGap(lastOffset)
+                        && !isSkipped(lastOffset, query)
                 : send.startNanos() > query.endNanos()) {
             reportAnswer(
                     ViolationKind.UNWRITTEN_OFFSET, query, "offset=%d was written by %s".formatted(lastOffset, send));
         }
+    }
+
+    /** Before its crash, the offsets of a skip had records only if the disks have lost them. */
+    private boolean isSkipped(long offset, OffsetQuery query) {
+        SkipCheck.Skip skip = partition.findSkip(offset);
+        return skip != null && (skip.followsDiskLoss() || query.endNanos() > skip.crashNanos());
     }
 
     private void checkEviction(OffsetQuery query) {

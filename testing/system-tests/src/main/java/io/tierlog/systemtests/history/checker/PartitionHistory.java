@@ -5,6 +5,7 @@ import io.tierlog.systemtests.history.event.Event.OffsetQuery;
 import io.tierlog.systemtests.history.event.Event.QueryKind;
 import io.tierlog.systemtests.history.event.Event.Send;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.EnumMap;
@@ -23,6 +24,9 @@ final class PartitionHistory {
     /** The high watermark, from acks=all responses, reads and every answer that names a committed offset. */
     final LowerBound committedEnd = new LowerBound();
 
+    /** The end of what {@code read_committed} returns, from acks=all responses and from such reads and answers. */
+    final LowerBound stableEnd = new LowerBound();
+
     final LowerBound logStart = new LowerBound();
     final LowerBound remoteEnd = new LowerBound();
 
@@ -33,6 +37,15 @@ final class PartitionHistory {
     final List<Event.DeleteRecords> deletions = new ArrayList<>();
     final List<Event.OutOfRange> outOfRangeErrors = new ArrayList<>();
     final List<Event.Gap> gaps = new ArrayList<>();
+    final NavigableMap<Long, int[]> isrChanges = new TreeMap<>();
+
+    /** Empty until {@link SkipCheck} has run. */
+    final List<SkipCheck.Skip> skips = new ArrayList<>();
+
+    /** The offsets whose records {@code read_committed} or a reader has returned. */
+    final BitSet stableReadOffsets = new BitSet();
+
+    final BitSet finalReadOffsets = new BitSet();
     final List<Event.StoredObject> storedObjects = new ArrayList<>();
     final List<Event.StoredTail> storedTails = new ArrayList<>();
     final List<Event.StoredRecords> storedRecords = new ArrayList<>();
@@ -92,6 +105,48 @@ final class PartitionHistory {
         return nextOffset;
     }
 
+    SkipCheck.@Nullable Skip findSkip(long offset) {
+        for (SkipCheck.Skip skip : skips) {
+            if (skip.startOffset() <= offset && offset < skip.endOffset()) {
+                return skip;
+            }
+        }
+        return null;
+    }
+
+    boolean isInGapOrSkip(long offset) {
+        return findNextUsableOffset(offset) != offset;
+    }
+
+    /** Returns the first offset at or after {@code offset} that is in no gap and in no skip. */
+    long findNextUsableOffset(long offset) {
+        long nextOffset = skipGaps(offset);
+        SkipCheck.Skip skip = findSkip(nextOffset);
+        return skip == null ? nextOffset : findNextUsableOffset(skip.endOffset());
+    }
+
+    /** Returns whether the bucket or a disk had {@code send} at {@code offset} after the disk loss at {@code lossNanos}. */
+    boolean hasCopy(long lossNanos, long offset, Send send) {
+        return storedObjects.stream()
+                        .anyMatch(object -> object.timeNanos() == lossNanos
+                                && object.startOffset() <= offset
+                                && offset < object.endOffset())
+                || storedTails.stream()
+                        .anyMatch(section -> section.timeNanos() == lossNanos
+                                && section.startOffset() <= offset
+                                && offset < section.endOffset())
+                || storedRecords.stream()
+                        .anyMatch(stored -> stored.timeNanos() == lossNanos
+                                && offset >= stored.firstOffset()
+                                && offset - stored.firstOffset() < stored.recordIds().length
+                                && stored.recordIds()[(int) (offset - stored.firstOffset())] == send.recordId());
+    }
+
+    void addStableEnd(long timeNanos, long endOffset) {
+        committedEnd.addObservation(timeNanos, endOffset);
+        stableEnd.addObservation(timeNanos, endOffset);
+    }
+
     void addAnswer(OffsetQuery query) {
         answeredQueries.add(query);
         answersByStartTime.computeIfAbsent(query.kind(), _ -> new TreeMap<>()).put(query.startNanos(), query);
@@ -100,6 +155,9 @@ final class PartitionHistory {
             logStart.addObservation(query.endNanos(), query.offset());
         } else if (query.kind() == QueryKind.LATEST_TIERED) {
             remoteEnd.addObservation(query.endNanos(), query.offset() + 1);
+            stableEnd.addObservation(query.endNanos(), query.offset() + 1);
+        } else if (query.kind() == QueryKind.LATEST_STABLE) {
+            stableEnd.addObservation(query.endNanos(), query.offset());
         } else if (query.kind() == QueryKind.EARLIEST_LOCAL) {
             localStart.addObservation(query.endNanos(), query.offset());
         }
@@ -108,7 +166,7 @@ final class PartitionHistory {
     /** Returns the offset below which {@code query} shows all records to be committed. */
     static long getImpliedEndOffset(OffsetQuery query) {
         return switch (query.kind()) {
-            case EARLIEST, LATEST, EARLIEST_LOCAL -> query.offset();
+            case EARLIEST, LATEST, LATEST_STABLE, EARLIEST_LOCAL -> query.offset();
             case LATEST_TIERED, MAX_TIMESTAMP, TIMESTAMP -> query.offset() + 1;
         };
     }

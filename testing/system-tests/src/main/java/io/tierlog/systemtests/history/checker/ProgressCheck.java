@@ -88,9 +88,10 @@ final class ProgressCheck {
                 long endOffset = (client.getValue() == Role.READER_CONSUMER ? history.remoteEnd : history.committedEnd)
                         .getValueBefore(index.finalReadStartNanos);
                 Activity activity = getClientActivity(client.getKey(), partition);
-                long position = history.skipGaps(
+                long position = history.findNextUsableOffset(
                         Math.max(readEndOffsets.getOrDefault(activity, 0L), history.logStart.getFinalValue()));
                 if ((client.getValue() == Role.LIVE_CONSUMER
+                                || client.getValue() == Role.COMMITTED_CONSUMER
                                 || client.getValue() == Role.CONSUMER_GROUP
                                 || client.getValue() == Role.READER_CONSUMER)
                         && position < endOffset) {

@@ -19,29 +19,32 @@ final class RecordCheck {
 
     private final HistoryIndex index;
     private final CheckReport report;
-    /** Each send takes one offset, and at most one more in each gap. */
+    /** Each send takes one offset, and at most one more in each gap and skip. Each crash can cause one skip. */
     private final long maxEndOffset;
 
     private final int[] offsetsByRecordId;
     private final List<int[]> leaderEpochs = new ArrayList<>();
-    private final List<BitSet> finalReadOffsets = new ArrayList<>();
+
+    /** The checks of jumps and repeated records, which need the skips. */
+    private final List<Runnable> deferredChecks = new ArrayList<>();
 
     RecordCheck(HistoryIndex index, CheckReport report) {
         this.index = index;
         this.report = report;
         maxEndOffset = index.sends.size()
-                * (1L
-                        + index.partitions.stream()
-                                .mapToInt(partition -> partition.gaps.size())
-                                .max()
-                                .orElse(0));
+                        * (1L
+                                + index.crashes.size()
+                                + index.partitions.stream()
+                                        .mapToInt(partition -> partition.gaps.size())
+                                        .max()
+                                        .orElse(0))
+                + index.crashes.size() * SkipCheck.MARGIN;
         offsetsByRecordId = new int[index.sends.size()];
         Arrays.fill(offsetsByRecordId, Event.NONE);
         for (PartitionHistory partition : index.partitions) {
             int[] epochs = new int[(int) Math.min(partition.committedEnd.getFinalValue(), maxEndOffset)];
             Arrays.fill(epochs, UNKNOWN_EPOCH);
             leaderEpochs.add(epochs);
-            finalReadOffsets.add(new BitSet());
         }
         for (Send send : index.sends) {
             if (send != null && index.isDurable(send) && send.offset() != Event.NONE) {
@@ -52,8 +55,8 @@ final class RecordCheck {
 
     void checkRead(Read read) {
         PartitionHistory partition = index.partitions.get(read.partition());
-        if (read.firstOffset() != read.position() && read.firstOffset() != partition.skipGaps(read.position())) {
-            reportRead(ViolationKind.SKIPPED_OFFSET, read, "it asked for offset=" + read.position());
+        if (read.firstOffset() != read.position()) {
+            deferredChecks.add(() -> checkJump(partition, read));
         }
         long expectedChecksum = 0;
         long offset = read.firstOffset();
@@ -70,7 +73,9 @@ final class RecordCheck {
             if (addRecord(send, offset, read.endNanos(), read.client())) {
                 checkLeaderEpoch(read, (int) offset);
                 if (index.roles.get(read.client()) == Role.FINAL_CONSUMER) {
-                    finalReadOffsets.get(read.partition()).set((int) offset);
+                    partition.finalReadOffsets.set((int) offset);
+                } else if (index.isStable(read)) {
+                    partition.stableReadOffsets.set((int) offset);
                 }
             }
             offset++;
@@ -86,13 +91,14 @@ final class RecordCheck {
         }
     }
 
-    /** Runs after the last read. */
+    /** Runs after the last read, and after {@link SkipCheck}. */
     void checkLogs() {
+        deferredChecks.forEach(Runnable::run);
         for (int partitionIndex = 0; partitionIndex < index.partitions.size(); partitionIndex++) {
             PartitionHistory partition = index.partitions.get(partitionIndex);
             checkOrder(partition);
             checkEpochOrder(partition, leaderEpochs.get(partitionIndex));
-            checkFinalRead(partition, finalReadOffsets.get(partitionIndex));
+            checkFinalRead(partition);
         }
         for (Send send : index.sends) {
             if (send != null) {
@@ -104,6 +110,14 @@ final class RecordCheck {
                 String presence = offsetsByRecordId[send.recordId()] == Event.NONE ? "never seen" : "in the log";
                 report.addCount("sends of " + index.roles.get(send.client()) + ": " + outcome + ", " + presence, 1);
             }
+        }
+    }
+
+    private void checkJump(PartitionHistory partition, Read read) {
+        // A consumer that passes a gap may still find the records that a following skip has lost.
+        if (read.firstOffset() != partition.skipGaps(read.position())
+                && read.firstOffset() != partition.findNextUsableOffset(read.position())) {
+            reportRead(ViolationKind.SKIPPED_OFFSET, read, "it asked for offset=" + read.position());
         }
     }
 
@@ -144,12 +158,16 @@ final class RecordCheck {
         }
         long knownOffset = send.offset() != Event.NONE ? send.offset() : offsetsByRecordId[send.recordId()];
         // A producer may send a record again whose first copy is lost.
-        if (knownOffset != offset && knownOffset != Event.NONE && !partition.isInGap(Math.min(offset, knownOffset))) {
-            report.addViolation(
-                    ViolationKind.MOVED_RECORD,
-                    timeNanos,
-                    "%s: %s got at offset=%d the record of offset=%d: %s"
-                            .formatted(partition.partition, client, offset, knownOffset, send));
+        if (knownOffset != offset && knownOffset != Event.NONE) {
+            deferredChecks.add(() -> {
+                if (!partition.isInGapOrSkip(Math.min(offset, knownOffset))) {
+                    report.addViolation(
+                            ViolationKind.MOVED_RECORD,
+                            timeNanos,
+                            "%s: %s got at offset=%d the record of offset=%d: %s"
+                                    .formatted(partition.partition, client, offset, knownOffset, send));
+                }
+            });
         }
         offsetsByRecordId[send.recordId()] = Math.max(offsetsByRecordId[send.recordId()], (int) offset);
         Send known = partition.findRecord(offset);
@@ -191,7 +209,7 @@ final class RecordCheck {
                         "%s: offset=%d was sent after the commit of endOffset=%d: %s"
                                 .formatted(partition.partition, offset, committedEndOffset, send));
             }
-            if (partition.isInGap(offset)) {
+            if (partition.isInGapOrSkip(offset)) {
                 continue;
             }
             Integer previousRecordId = previousRecordIds.put(send.client(), send.recordId());
@@ -227,7 +245,9 @@ final class RecordCheck {
     }
 
     /** Whether the log start offset was allowed to pass an offset is the subject of {@link DeletionCheck}. */
-    private void checkFinalRead(PartitionHistory partition, BitSet readOffsets) {
+    private void checkFinalRead(PartitionHistory partition) {
+        BitSet readOffsets = (BitSet) partition.finalReadOffsets.clone();
+        partition.skips.forEach(skip -> readOffsets.set((int) skip.startOffset(), (int) skip.endOffset()));
         long endOffset = partition.committedEnd.getValueBefore(index.finalReadStartNanos);
         partition.gaps.forEach(gap -> readOffsets.set((int) gap.startOffset(), (int) gap.endOffset()));
         int missingOffset =

@@ -44,18 +44,13 @@ final class TailCheck {
         long lossNanos = index.findDiskLossBefore(gap.timeNanos());
         Long killNanos = index.healthyKillTimesNanos.floor(lossNanos);
         boolean wasStoreHealthy = killNanos != null && killNanos > index.findDiskLossBefore(lossNanos);
-        long visibleEndOffset = partition.committedEnd.getValueBefore(lossNanos);
-        if (index.remoteAckOnly && visibleEndOffset > gap.startOffset()) {
-            report.addViolation(
-                    ViolationKind.EARLY_ACKNOWLEDGEMENT,
-                    gap.timeNanos(),
-                    "%s has remote.ack.enable, but clients saw endOffset=%d before %s"
-                            .formatted(partition.partition, visibleEndOffset, gap));
+        if (index.remoteAckOnly) {
+            checkReadLimits(gap, lossNanos);
         }
         for (long offset = gap.startOffset(); offset < gap.endOffset(); offset++) {
             Send send = partition.findRecord(offset);
             // A reader may have seen an unacknowledged attempt here, whose retry was acknowledged after the recovery.
-            if (send == null || !index.isDurable(send) || (send.offset() != offset && send.endNanos() > lossNanos)) {
+            if (send == null || !index.isAcknowledgedAt(send, offset, lossNanos)) {
                 continue;
             }
             if (isAcknowledgedRemotely(send)) {
@@ -70,6 +65,21 @@ final class TailCheck {
                         "%s: %s skips a record that was acknowledged ageMs=%d before the loss: %s"
                                 .formatted(partition.partition, gap, (killNanos - send.endNanos()) / 1_000_000, send));
             }
+        }
+    }
+
+    /** Only {@code read_uncommitted} may pass what the bucket has, and only by the margin. */
+    private void checkReadLimits(Event.Gap gap, long lossNanos) {
+        long stableEndOffset = Math.max(
+                partition.stableEnd.getValueBefore(lossNanos),
+                partition.stableReadOffsets.previousSetBit((int) gap.endOffset() - 1) + 1);
+        long visibleEndOffset = partition.committedEnd.getValueBefore(lossNanos);
+        if (stableEndOffset > gap.startOffset() || visibleEndOffset > gap.startOffset() + SkipCheck.MARGIN) {
+            report.addViolation(
+                    ViolationKind.EARLY_ACKNOWLEDGEMENT,
+                    gap.timeNanos(),
+                    "%s has remote.ack.enable, but clients saw stableEndOffset=%d and visibleEndOffset=%d before %s"
+                            .formatted(partition.partition, stableEndOffset, visibleEndOffset, gap));
         }
     }
 

@@ -19,6 +19,8 @@ public sealed interface Event {
         /** acks=1 without retries. */
         LEADER_ACKNOWLEDGED_PRODUCER,
         LIVE_CONSUMER,
+        /** A live consumer with {@code read_committed}. The other roles use {@code read_uncommitted}. */
+        COMMITTED_CONSUMER,
         /** All members of a group read under the group's name. */
         CONSUMER_GROUP,
         SEEKING_CONSUMER,
@@ -31,6 +33,8 @@ public sealed interface Event {
     enum QueryKind {
         EARLIEST,
         LATEST,
+        /** The latest offset for {@code read_committed}. */
+        LATEST_STABLE,
         EARLIEST_LOCAL,
         LATEST_TIERED,
         MAX_TIMESTAMP,
@@ -65,6 +69,12 @@ public sealed interface Event {
     /** CreatePartitions was called for the next partition. */
     record PartitionCreation(long timeNanos, Partition partition) implements Event {}
 
+    /** A running broker was killed, or lost power, between {@code startNanos} and {@code endNanos}. A graceful stop is no crash. */
+    record BrokerCrash(int brokerId, long startNanos, long endNanos) implements Event {}
+
+    /** A broker's metadata had this ISR, and the previous answer for the partition another one. */
+    record IsrChange(int partition, long timeNanos, int[] brokerIds) implements Event {}
+
     /** Several disks were lost or rolled back. The {@link StoredObject}, {@link StoredTail} and {@link StoredRecords} of that time survived. */
     record DiskLoss(long timeNanos) implements Event {}
 
@@ -80,7 +90,7 @@ public sealed interface Event {
     /** Every broker has applied {@code remote.ack.enable=true} to the partition. */
     record RemoteAckStart(int partition, long timeNanos) implements Event {}
 
-    /** Every topic has {@code remote.ack.enable=true} throughout the history, so no gap excuses the loss of anything acknowledged or read. */
+    /** Every topic has {@code remote.ack.enable=true} throughout the history, so no gap excuses the loss of anything acknowledged, or returned by {@code read_committed}. */
     record RemoteAckOnly() implements Event {}
 
     /** Records at consecutive offsets on one disk. */
@@ -256,6 +266,9 @@ public sealed interface Event {
     /** An event of the compacted partition, which has one writer. */
     sealed interface KeyEvent extends Event {
         long DELETE_RETENTION_MS = 10_000;
+
+        /** The start of the names of the consumers that scan it. */
+        String CLIENT_PREFIX = "keys-";
     }
 
     /** Precedes the send. The record's timestamp is {@code sequence}, which also identifies a tombstone. */

@@ -130,6 +130,15 @@ public final class HistoryRecorder implements AutoCloseable {
         }
     }
 
+    /** Waits until a consumer has read a record that was sent after this call, or for two minutes. */
+    public void waitForNewRead() throws InterruptedException {
+        BooleanSupplier hasTimedOut = context.startTimer(RecorderContext.COMPLETION_TIMEOUT);
+        int firstRecordId = context.getNextRecordId();
+        while (context.getMaxReadRecordId() < firstRecordId && !hasTimedOut.getAsBoolean()) {
+            Thread.sleep(10);
+        }
+    }
+
     /** Records what the caller knows about a disaster and its recovery. */
     public void writeEvent(Event event) {
         context.writeEvent(event);
@@ -199,6 +208,10 @@ public final class HistoryRecorder implements AutoCloseable {
     }
 
     private void startConsumers(List<String> racks) {
+        liveConsumerThreads.add(startThread(
+                "live-committed",
+                () -> consumerWorkloads.readAllPartitions(
+                        "live-committed", Role.COMMITTED_CONSUMER, Map.of("isolation.level", "read_committed"))));
         for (int index = 0; index < 3; index++) {
             // The first consumer of each kind reads from leaders, and the others from their rack's replica.
             Map<String, Object> overrides = new HashMap<>();
@@ -240,7 +253,7 @@ public final class HistoryRecorder implements AutoCloseable {
     }
 
     private void startWorkloadConsumers(String source, Map<String, String> overrides) {
-        String scanner = "keys-" + source;
+        String scanner = Event.KeyEvent.CLIENT_PREFIX + source;
         String consumer = "transactions-" + source;
         loadThreads.add(startThread(scanner, () -> compactedWorkload.repeatScans(scanner, overrides)));
         liveConsumerThreads.add(
@@ -298,6 +311,8 @@ public final class HistoryRecorder implements AutoCloseable {
         for (String client : List.of("latest-0", "latest-1")) {
             startAdmin(client, 50, (admin, _) -> admin.queryOffsets(QueryKind.LATEST, Event.NONE));
         }
+        startAdmin("latest-stable", 50, (admin, _) -> admin.queryOffsets(QueryKind.LATEST_STABLE, Event.NONE));
+        startAdmin("isrs", 100, (admin, _) -> admin.describeIsrs());
         startAdmin("boundaries", 100, (admin, _) -> {
             for (QueryKind kind : List.of(QueryKind.EARLIEST_LOCAL, QueryKind.LATEST_TIERED, QueryKind.EARLIEST)) {
                 admin.queryOffsets(kind, Event.NONE);

@@ -35,6 +35,7 @@ final class RecorderContext {
     private final RecorderConfig config;
     private final HistoryFile.Writer writer;
     private final AtomicInteger nextRecordId = new AtomicInteger();
+    private final AtomicInteger maxReadRecordId = new AtomicInteger(Event.NONE);
     private final AtomicLong nextCommitId = new AtomicLong();
     private final Map<Integer, Long> acknowledgedEndOffsets = new ConcurrentHashMap<>();
     private final AtomicReference<@Nullable Throwable> recorderFailure = new AtomicReference<>();
@@ -139,6 +140,18 @@ final class RecorderContext {
 
     int allocateRecordId() {
         return nextRecordId.getAndIncrement();
+    }
+
+    int getNextRecordId() {
+        return nextRecordId.get();
+    }
+
+    int getMaxReadRecordId() {
+        return maxReadRecordId.get();
+    }
+
+    void addReadRecordId(int recordId) {
+        maxReadRecordId.accumulateAndGet(recordId, Math::max);
     }
 
     long allocateCommitId() {

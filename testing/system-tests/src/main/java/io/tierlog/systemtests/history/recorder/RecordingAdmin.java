@@ -3,6 +3,8 @@ package io.tierlog.systemtests.history.recorder;
 import io.tierlog.systemtests.history.event.Event;
 import io.tierlog.systemtests.history.event.Event.QueryKind;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -11,15 +13,20 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.stream.Collectors;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.ListOffsetsOptions;
 import org.apache.kafka.clients.admin.ListOffsetsResult;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.RecordsToDelete;
+import org.apache.kafka.clients.admin.TopicDescription;
+import org.apache.kafka.common.IsolationLevel;
+import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
 
 /** A stock admin client whose calls are recorded. Each call returns when its outcome is in the history. */
 final class RecordingAdmin implements AutoCloseable {
     private final RecorderContext context;
     private final Admin admin;
+    private final Map<TopicPartition, int[]> lastIsrs = new HashMap<>();
 
     RecordingAdmin(RecorderContext context, String client) {
         this.context = context;
@@ -32,7 +39,7 @@ final class RecordingAdmin implements AutoCloseable {
     Map<TopicPartition, Long> queryOffsets(QueryKind kind, long targetTimestamp) {
         OffsetSpec spec = switch (kind) {
             case EARLIEST -> OffsetSpec.earliest();
-            case LATEST -> OffsetSpec.latest();
+            case LATEST, LATEST_STABLE -> OffsetSpec.latest();
             case EARLIEST_LOCAL -> OffsetSpec.earliestLocal();
             case LATEST_TIERED -> OffsetSpec.latestTiered();
             case MAX_TIMESTAMP -> OffsetSpec.maxTimestamp();
@@ -40,8 +47,12 @@ final class RecordingAdmin implements AutoCloseable {
         };
         long startNanos = context.getTimeNanos();
         List<TopicPartition> partitions = context.getPartitions();
-        ListOffsetsResult result =
-                admin.listOffsets(partitions.stream().collect(Collectors.toMap(partition -> partition, _ -> spec)));
+        ListOffsetsResult result = admin.listOffsets(
+                partitions.stream().collect(Collectors.toMap(partition -> partition, _ -> spec)),
+                new ListOffsetsOptions(
+                        kind == QueryKind.LATEST_STABLE
+                                ? IsolationLevel.READ_COMMITTED
+                                : IsolationLevel.READ_UNCOMMITTED));
         Map<TopicPartition, Long> offsets = new ConcurrentHashMap<>();
         List<CompletableFuture<Long>> outcomes = new ArrayList<>();
         for (TopicPartition partition : partitions) {
@@ -87,6 +98,30 @@ final class RecordingAdmin implements AutoCloseable {
                 beforeOffset,
                 lowWatermark,
                 RecorderContext.describeOutcome(failure)));
+    }
+
+    /** Describes every partition, and records each ISR that differs from this client's previous answer. */
+    void describeIsrs() throws InterruptedException {
+        List<TopicPartition> partitions = context.getPartitions();
+        Map<String, TopicDescription> topics;
+        try {
+            topics = admin.describeTopics(partitions.stream()
+                            .map(TopicPartition::topic)
+                            .distinct()
+                            .toList())
+                    .allTopicNames()
+                    .get();
+        } catch (ExecutionException _) {
+            // The answers are only evidence for the skips, and the next call follows at once.
+            return;
+        }
+        topics.forEach((topic, description) -> description.partitions().forEach(state -> {
+            TopicPartition partition = new TopicPartition(topic, state.partition());
+            int[] isr = state.isr().stream().mapToInt(Node::id).sorted().toArray();
+            if (partitions.contains(partition) && !Arrays.equals(isr, lastIsrs.put(partition, isr))) {
+                context.writeEvent(new Event.IsrChange(partitions.indexOf(partition), context.getTimeNanos(), isr));
+            }
+        }));
     }
 
     /** Fetches the group's commit of every partition, and returns whether that succeeded. */

@@ -139,6 +139,7 @@ final class RecordingConsumer implements AutoCloseable {
                 followerPartitions.contains(partition),
                 recordIds.toIntArray(),
                 checksum));
+        context.addReadRecordId(recordIds.getInt(recordIds.size() - 1));
         positions.put(partition, first.offset() + recordIds.size());
         return recordIds.size();
     }
