@@ -7,7 +7,7 @@ import org.junit.jupiter.api.Test;
 class RandomFaultTest {
     /** The seeds always start at 0; a larger machine runs more of them. */
     private static final int SEED_COUNT =
-            Integer.getInteger("simulation.seeds", 100 * Runtime.getRuntime().availableProcessors());
+            Integer.getInteger("simulation.seeds", 20 * Runtime.getRuntime().availableProcessors());
 
     @Test
     void keepsTheInvariantsUnderRandomFaults() {

@@ -80,7 +80,7 @@ final class JobDiscovery {
         }
         Map<String, List<TestMethod>> methodsByJobName = new LinkedHashMap<>();
         for (TestMethod method : methods.stream().filter(filter).toList()) {
-            String name = method.hasTag(TestTags.EXCLUSIVE_CPUS) || method.hasTag(TestTags.JVM_PER_METHOD)
+            String name = method.hasTag(TestTags.EXCLUSIVE_CPUS)
                     ? method.className() + "#" + method.methodName()
                     : method.className();
             methodsByJobName.computeIfAbsent(name, _ -> new ArrayList<>()).add(method);

@@ -24,7 +24,7 @@ final class JobScheduler {
     /** With this many shared CPUs for each job, a job starts regardless of the load. */
     private static final double MAX_CPUS_PER_SHARED_JOB = 4;
 
-    private static final double MIN_CPUS_PER_SHARED_JOB = 2;
+    private static final double MIN_CPUS_PER_SHARED_JOB = 1.5;
 
     /** Between these bounds, one job starts in each interval in which this share of the shared CPUs' time was idle. */
     private static final double MIN_IDLE_SHARE = 0.25;

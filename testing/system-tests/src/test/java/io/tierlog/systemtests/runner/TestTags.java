@@ -8,8 +8,5 @@ public final class TestTags {
     /** The test runs a cluster under continuous load, in its own JVM, on CPUs that no other test uses. */
     public static final String EXCLUSIVE_CPUS = "exclusive-cpus";
 
-    /** The methods of a long class share no state, and may run in parallel. */
-    public static final String JVM_PER_METHOD = "jvm-per-method";
-
     private TestTags() {}
 }
