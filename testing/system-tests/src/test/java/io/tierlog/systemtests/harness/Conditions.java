@@ -18,6 +18,16 @@ public final class Conditions {
         waitUntil(description, TIMEOUT, condition);
     }
 
+    /** Repeats {@code query}, which must change nothing, until it returns without an exception. */
+    public static <T> T repeatQuery(String description, Callable<T> query) throws IOException, InterruptedException {
+        AtomicReference<T> result = new AtomicReference<>();
+        waitUntil(description + " succeeds", () -> {
+            result.set(query.call());
+            return true;
+        });
+        return result.get();
+    }
+
     /** Polls {@code condition}. An exception counts as false, and the last one is the cause of the failure. */
     public static void waitUntil(String description, Duration timeout, Callable<Boolean> condition)
             throws IOException, InterruptedException {

@@ -170,8 +170,8 @@ final class Disasters {
         target.replaceDisk(leader, lateDisk);
         target.startNodes(leader);
         target.waitForRecovery();
-        long gapStartOffset = cluster.getClients()
-                .describePartition(partition)
+        long gapStartOffset = Conditions.repeatQuery(
+                        "describePartition", () -> cluster.getClients().describePartition(partition))
                 .gaps()
                 .getLast()
                 .startOffset();
@@ -435,9 +435,9 @@ final class Disasters {
         }
     }
 
-    private Map<PartitionId, Integer> fetchPartitionIndexes() throws IOException {
+    private Map<PartitionId, Integer> fetchPartitionIndexes() throws IOException, InterruptedException {
         Map<PartitionId, Integer> indexes = new HashMap<>();
-        for (TopicEntry topic : describeTopics()) {
+        for (TopicEntry topic : Conditions.repeatQuery("DescribeCluster", this::describeTopics)) {
             for (PartitionEntry partition : topic.partitions()) {
                 int index = recorder.getPartitions().indexOf(new TopicPartition(topic.name(), partition.index()));
                 if (index >= 0) {

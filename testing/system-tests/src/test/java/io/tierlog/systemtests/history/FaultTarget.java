@@ -12,6 +12,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.ListTopicsOptions;
 import org.apache.kafka.common.utils.Utils;
@@ -81,11 +82,14 @@ final class FaultTarget {
                         .reassignments()
                         .get()
                         .isEmpty());
-        for (String topic : cluster.getClients()
-                .getAdmin()
-                .listTopics(new ListTopicsOptions().listInternal(true))
-                .names()
-                .get()) {
+        Set<String> topics = Conditions.repeatQuery(
+                "listTopics",
+                () -> cluster.getClients()
+                        .getAdmin()
+                        .listTopics(new ListTopicsOptions().listInternal(true))
+                        .names()
+                        .get());
+        for (String topic : topics) {
             // The undo client may delete its topic during the wait.
             if (!topic.contains("-undo-")) {
                 cluster.getClients().waitForFullIsr(topic);

@@ -230,7 +230,7 @@ final class RandomFaults {
     }
 
     private boolean isDemoted(NodeName broker) throws Exception {
-        return cluster.getClients().fetchStatus().brokers().stream()
+        return Conditions.repeatQuery("fetchStatus", cluster.getClients()::fetchStatus).brokers().stream()
                 .anyMatch(entry -> entry.brokerId() == broker.id() && entry.demotionCause() != null);
     }
 

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeoutException;
 import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
@@ -117,14 +118,19 @@ public final class HistoryRecorder implements AutoCloseable {
         return context.getPartitions().getLast();
     }
 
-    /** Waits until each partition has acknowledged another record, or for two minutes. */
-    public void waitForWrites() throws InterruptedException {
+    /** Waits until each partition has acknowledged another record, and fails after two minutes. */
+    public void waitForWrites() throws InterruptedException, TimeoutException {
         BooleanSupplier hasTimedOut = context.startTimer(RecorderContext.COMPLETION_TIMEOUT);
         long[] endOffsets = IntStream.range(0, getPartitions().size())
                 .mapToLong(context::getAcknowledgedEndOffset)
                 .toArray();
         for (int index = 0; index < endOffsets.length; index++) {
-            while (context.getAcknowledgedEndOffset(index) == endOffsets[index] && !hasTimedOut.getAsBoolean()) {
+            while (context.getAcknowledgedEndOffset(index) == endOffsets[index]) {
+                if (hasTimedOut.getAsBoolean()) {
+                    throw new TimeoutException("partition=%s has acknowledged no record above endOffset=%d within %s"
+                            .formatted(
+                                    getPartitions().get(index), endOffsets[index], RecorderContext.COMPLETION_TIMEOUT));
+                }
                 Thread.sleep(10);
             }
         }
