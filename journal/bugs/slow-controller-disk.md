@@ -15,4 +15,4 @@ A fixed bound on the duration was rejected, because a load on a shared disk woul
 **Cost.** One election.
 
 **Remains.** A failover during those four syncs is still slow. So is one while a follower that every majority needs is slow too, or while syncs take less than about 0.5 s.
-A leader that syncs promptly but applies slowly is not replaced: `MemberRecoveryTest.leaderThatAppliesSlowlyWithinTheAppendTimeoutIsReplaced` is expected to fail.
+A leader that syncs promptly but applies slowly is not replaced: `ProgressMonitorTest.leaderThatAppliesSlowlyWithinTheAppendTimeoutResigns` is expected to fail.

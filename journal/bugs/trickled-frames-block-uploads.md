@@ -10,7 +10,7 @@
 
 Other frames then still waited for those 2 minutes. So a frame is also closed if, at its rate of the last 10 s, it would need longer than that to fill its reservation. This minimum rate is proportional to the memory that the frame holds.
 
-**Test.** `KafkaListenerTest.evictsATricklingConnectionOnceAnotherFrameWaits` timed out before the first fix. Its limit on the wait, 9 stall timeouts, was exceeded before the second. Six runs on a loaded machine took 1.2 to 3.0 stall timeouts, so the limit of 3 is an expected failure, `readsAFastFrameWithinThreeStallTimeoutsWhileAnotherTrickles`.
+**Test.** `KafkaListenerTest.evictsATricklingConnectionOnceAnotherFrameWaits` timed out before the first fix. Its limit on the wait, 9 stall timeouts, was exceeded before the second. Six runs on a loaded machine took 1.2 to 3.0 stall timeouts. Behind five such frames, the limit of 3 is an expected failure, `readsAFastFrameWithinThreeStallTimeoutsWhileOthersTrickle`.
 
 **Cost.** While the memory is exhausted, an upload that needs more than 2 minutes is disconnected, also if it is that slow for only 10 s.
 

@@ -40,9 +40,10 @@ async function produceRecords() {
   await producer.disconnect();
 }
 
-// Each line is one send() with a record for each of two partitions.
+// Each line is one send() with a record for each of two partitions. Prints a line for each Produce response too.
 async function sendToBothPartitions() {
   const producer = kafka.producer();
+  producer.on(producer.events.REQUEST, ({ payload }) => payload.apiName === 'Produce' && console.log('response'));
   await producer.connect();
   for await (const value of createInterface({ input: process.stdin })) {
     await producer.send({ topic, messages: [0, 1].map((partition) => ({ partition, value })) });

@@ -8,6 +8,7 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntSupplier;
+import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -28,7 +29,7 @@ final class LeaderPlacement {
     /** Longer than the time for which a standby still counts a broker that has stopped. */
     private static final int ESTABLISHED_LEADER_DEFICIT_LIMIT = 24;
 
-    private record Successor(String peerId, int clientCount) {}
+    record Successor(String peerId, int clientCount) {}
 
     private final PeerClient client;
     private final IntSupplier clientCounter;
@@ -69,16 +70,22 @@ final class LeaderPlacement {
         }
     }
 
-    /** Returns the first voter that reports more than {@code ownCount} clients, without waiting for silent ones. */
     private @Nullable Successor findSuccessor(MemberReport ownReport, int ownCount) throws InterruptedException {
         List<QuorumMember> voters = ownReport.members().stream()
                 .filter(voter -> !voter.peerId().equals(ownReport.peerId()))
                 .toList();
+        return findSuccessor(voters, this::fetchClientCount, ownCount, CALL_TIMEOUT);
+    }
+
+    /** Returns the first voter that reports more than {@code ownCount} clients, without waiting for silent ones. */
+    static @Nullable Successor findSuccessor(
+            List<QuorumMember> voters, ToIntFunction<QuorumMember> clientCountQuery, int ownCount, Duration timeout)
+            throws InterruptedException {
         BlockingQueue<Successor> replies = new LinkedBlockingQueue<>();
-        voters.forEach(voter ->
-                Thread.startVirtualThread(() -> replies.add(new Successor(voter.peerId(), fetchClientCount(voter)))));
+        voters.forEach(voter -> Thread.startVirtualThread(
+                () -> replies.add(new Successor(voter.peerId(), clientCountQuery.applyAsInt(voter)))));
         for (int replyCount = 0; replyCount < voters.size(); replyCount++) {
-            Successor reply = replies.poll(CALL_TIMEOUT.toNanos(), TimeUnit.NANOSECONDS);
+            Successor reply = replies.poll(timeout.toNanos(), TimeUnit.NANOSECONDS);
             if (reply == null || reply.clientCount() > ownCount) {
                 return reply;
             }

@@ -1,11 +1,17 @@
 package io.tierlog.controller.raft;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The leadership goes to a controller that the brokers are connected to. */
 class LeaderPlacementTest extends QuorumFixture {
@@ -36,9 +42,24 @@ class LeaderPlacementTest extends QuorumFixture {
         appendEntries(1);
     }
 
-    /** A leader that waits for the hanging voter cannot take two samples within the timeout of a call. */
+    /** The voter hangs until the search has returned, or for a minute. */
+    @ParameterizedTest
+    @ValueSource(strings = {"first", "second"})
+    void hangingVoterDoesNotDelayTheTransfer(String hangingPeerId) throws Exception {
+        List<QuorumMember> voters =
+                List.of(new QuorumMember("first", addresses.get(2)), new QuorumMember("second", addresses.get(3)));
+        CompletableFuture<Integer> hangingReply =
+                new CompletableFuture<Integer>().completeOnTimeout(0, 1, TimeUnit.MINUTES);
+
+        LeaderPlacement.Successor successor = LeaderPlacement.findSuccessor(
+                voters, voter -> voter.peerId().equals(hangingPeerId) ? hangingReply.join() : 1, 0, Duration.ofDays(1));
+
+        assertThat(hangingReply.complete(0)).as("the voter was still hanging").isTrue();
+        assertThat(successor.peerId()).isNotEqualTo(hangingPeerId);
+    }
+
     @Test
-    void hangingVoterDoesNotDelayTheTransfer() throws Exception {
+    void transfersTheLeadershipWhileAVoterHangs() throws Exception {
         Duration callTimeout = Duration.ofSeconds(1);
         nodes.set(1, createNode(2, addresses, Duration.ofHours(1)));
         startQuorum();

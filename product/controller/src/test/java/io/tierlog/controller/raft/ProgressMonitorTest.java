@@ -1,9 +1,12 @@
 package io.tierlog.controller.raft;
 
+import static io.tierlog.simulatedio.ExpectedFailures.assertPromise;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tierlog.controller.raft.ProgressMonitor.Sample;
+import io.tierlog.simulatedio.ExpectedFailure;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class ProgressMonitorTest {
@@ -18,6 +21,17 @@ class ProgressMonitorTest {
                     .isZero();
             assertThat(monitor.findStallReason()).isNull();
         }
+    }
+
+    /** Ten samples are 3 s by default, which is less than the timeout of an append. */
+    @Test
+    @ExpectedFailure("A leader that needs 3 s to apply each entry keeps the leadership")
+    void leaderThatAppliesSlowlyWithinTheAppendTimeoutResigns() {
+        long resignationCount = LongStream.range(0, 100)
+                .map(index -> countResignations(10, new Sample(true, index + 1, index + 1, index + 1, index, -1)))
+                .sum();
+
+        assertPromise(() -> assertThat(resignationCount).isPositive());
     }
 
     @Test

@@ -209,24 +209,32 @@ class KafkaListenerTest {
 
     @Test
     void evictsATricklingConnectionOnceAnotherFrameWaits() throws Exception {
-        assertThat(measureWaitBehindATricklingFrame())
+        assertThat(measureWaitBehindTricklingFrames(1))
                 .as("the wait, which is 12 s if only the frame's age counts")
                 .isLessThan(Duration.ofSeconds(9));
     }
 
+    /** The frames fill the pool one after the other, and each holds it for a stall timeout or more. */
     @Test
-    @ExpectedFailure(
-            value = "A large frame can wait for three stall timeouts behind one that trickles",
-            timingDependent = true)
-    void readsAFastFrameWithinThreeStallTimeoutsWhileAnotherTrickles() throws Exception {
-        Duration waitDuration = measureWaitBehindATricklingFrame();
+    @ExpectedFailure("A large frame waits for a stall timeout behind each queued frame that trickles")
+    void readsAFastFrameWithinThreeStallTimeoutsWhileOthersTrickle() throws Exception {
+        Duration waitDuration = measureWaitBehindTricklingFrames(5);
 
         assertPromise(() -> assertThat(waitDuration).isLessThan(Duration.ofSeconds(3)));
     }
 
-    /** Also asserts that the trickling connection is evicted. */
-    private Duration measureWaitBehindATricklingFrame() throws Exception {
-        CompletableFuture<Void> trickle = startTricklingFrame();
+    /** Also asserts that the trickling connections are evicted. */
+    private Duration measureWaitBehindTricklingFrames(int frameCount) throws Exception {
+        List<CompletableFuture<Void>> trickles = new ArrayList<>(List.of(startTricklingFrame()));
+        for (int index = 1; index < frameCount; index++) {
+            Socket queued = connect();
+            trickles.add(runInBackground(() -> {
+                sendBytes(queued, Arrays.copyOf(encodeFrame(PRODUCE, 1, new byte[4 << 20]), 3 << 20));
+                return trickleBytes(queued);
+            }));
+        }
+        waitUntil(() -> server.getMetric("client_queued_frames") + server.getMetric("client_connections_evicted_total")
+                >= frameCount - 1);
         long startNanos = System.nanoTime();
         Socket waiting = connect();
         CompletableFuture<Void> upload = runInBackground(() -> {
@@ -239,8 +247,8 @@ class KafkaListenerTest {
         Duration waitDuration = Duration.ofNanos(System.nanoTime() - startNanos);
         readResponse(waiting, 2);
         upload.join();
-        waitUntil(trickle::isCompletedExceptionally);
-        assertThat(server.getMetric("client_connections_evicted_total")).isEqualTo(1);
+        waitUntil(() -> trickles.stream().allMatch(CompletableFuture::isCompletedExceptionally));
+        assertThat(server.getMetric("client_connections_evicted_total")).isEqualTo(frameCount);
         return waitDuration;
     }
 
@@ -476,12 +484,14 @@ class KafkaListenerTest {
         Socket trickling = connect();
         sendBytes(trickling, Arrays.copyOf(encodeFrame(PRODUCE, 1, new byte[4 << 20]), 3 << 20));
         waitUntil(() -> server.getMetric("client_request_bytes") >= 4 << 20);
-        return runInBackground(() -> {
-            while (true) {
-                trickling.getOutputStream().write(0);
-                Thread.sleep(20);
-            }
-        });
+        return runInBackground(() -> trickleBytes(trickling));
+    }
+
+    private static Void trickleBytes(Socket socket) throws Exception {
+        while (true) {
+            socket.getOutputStream().write(0);
+            Thread.sleep(20);
+        }
     }
 
     private static ListenerConfig createConfig(Duration idleTimeout) {

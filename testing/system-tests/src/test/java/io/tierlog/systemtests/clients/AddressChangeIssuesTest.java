@@ -29,9 +29,7 @@ class AddressChangeIssuesTest {
     final TestCluster cluster = new TestCluster().setControllerCount(1).setBrokerCount(4);
 
     @Test
-    @ExpectedFailure(
-            value = "A default Java producer needs minutes to find new brokers while the old addresses are silent",
-            timingDependent = true)
+    @ExpectedFailure("A default Java producer needs minutes to find new brokers while the old addresses are silent")
     void findsABrokerAtANewAddressWithinAMinute() throws Exception {
         TestClients clients = cluster.start();
         NodeName newBroker = NodeName.nameBroker(4);
@@ -48,16 +46,20 @@ class AddressChangeIssuesTest {
             cluster.<AutoCloseable>addResource(() -> producer.close(Duration.ZERO));
             producer.send(event).get();
         }
-        cluster.startNodes(newBroker);
-        clients.getAdmin()
-                .alterPartitionReassignments(Map.of(PARTITION, Optional.of(new NewPartitionReassignment(List.of(4)))))
-                .all()
-                .get();
-        clients.waitForPartitions(
-                PARTITION.topic(),
-                "only the new replica",
-                partition -> partition.metadata().replicas().equals(List.of(4)));
-        cluster.pauseNodes(NodeName.nameBroker(1), NodeName.nameBroker(2), NodeName.nameBroker(3));
+        // The lock stops the sender thread, which otherwise can learn the new address from a metadata refresh.
+        synchronized (ProducerInternals.readField(defaultProducer, "metadata")) {
+            cluster.startNodes(newBroker);
+            clients.getAdmin()
+                    .alterPartitionReassignments(
+                            Map.of(PARTITION, Optional.of(new NewPartitionReassignment(List.of(4)))))
+                    .all()
+                    .get();
+            clients.waitForPartitions(
+                    PARTITION.topic(),
+                    "only the new replica",
+                    partition -> partition.metadata().replicas().equals(List.of(4)));
+            cluster.pauseNodes(NodeName.nameBroker(1), NodeName.nameBroker(2), NodeName.nameBroker(3));
+        }
 
         Future<?> write = defaultProducer.send(event);
         Future<?> control = configuredProducer.send(event);

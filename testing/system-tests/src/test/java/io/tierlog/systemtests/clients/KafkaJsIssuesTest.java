@@ -3,6 +3,7 @@ package io.tierlog.systemtests.clients;
 import static io.tierlog.simulatedio.ExpectedFailures.assertPromise;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tierlog.cli.cluster.NodeName;
 import io.tierlog.simulatedio.ExpectedFailure;
 import io.tierlog.systemtests.harness.Conditions;
 import io.tierlog.systemtests.harness.Programs;
@@ -31,9 +32,7 @@ class KafkaJsIssuesTest {
     final TestCluster cluster = new TestCluster().setControllerCount(1).setBrokerCount(1);
 
     @Test
-    @ExpectedFailure(
-            value = "KafkaJS does not retry a partition on a broker that has already answered the same send()",
-            timingDependent = true)
+    @ExpectedFailure("KafkaJS does not retry a partition on a broker that has already answered the same send()")
     void storesEveryRecordOfAResolvedSendAfterALeaderChange() throws Exception {
         TestClients clients = cluster.setBrokerCount(2).start();
         clients.createTopic(new NewTopic(PARTITION.topic(), Map.of(0, List.of(1), 1, List.of(2))));
@@ -46,6 +45,7 @@ class KafkaJsIssuesTest {
                 .start();
         cluster.addResource(process::destroyForcibly);
         sendLine(process, "before");
+        waitForLine(process, "resolved");
         Admin admin = clients.getAdmin();
         admin.alterPartitionReassignments(Map.of(PARTITION, Optional.of(new NewPartitionReassignment(List.of(2)))))
                 .all()
@@ -54,7 +54,12 @@ class KafkaJsIssuesTest {
                 "the partition has moved",
                 () -> admin.listPartitionReassignments().reassignments().get().isEmpty());
 
+        // The new leader answers for its other partition before the former leader refuses the moved one.
+        cluster.pauseNodes(NodeName.nameBroker(1));
         sendLine(process, "after");
+        waitForLine(process, "response");
+        cluster.resumeNodes(NodeName.nameBroker(1));
+        waitForLine(process, "resolved");
 
         long endOffset = admin.listOffsets(Map.of(PARTITION, OffsetSpec.latest()))
                 .partitionResult(PARTITION)
@@ -65,7 +70,12 @@ class KafkaJsIssuesTest {
 
     private static void sendLine(Process process, String value) throws IOException {
         process.outputWriter().append(value).append('\n').flush();
-        assertThat(process.inputReader().readLine()).isEqualTo("resolved");
+    }
+
+    private static void waitForLine(Process process, String expectedLine) {
+        assertThat(process.inputReader().lines().anyMatch(expectedLine::equals))
+                .as("the client has printed " + expectedLine)
+                .isTrue();
     }
 
     @Test

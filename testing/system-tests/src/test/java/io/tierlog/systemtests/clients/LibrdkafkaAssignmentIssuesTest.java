@@ -32,9 +32,7 @@ class LibrdkafkaAssignmentIssuesTest {
 
     @Test
     @ExpectedFailure(
-            value =
-                    "On a broker, librdkafka never starts a partition whose OffsetFetch has failed with the coordinator",
-            timingDependent = true)
+            "On a broker, librdkafka never starts a partition whose OffsetFetch has failed with the coordinator")
     void startsEveryPartitionAfterTheCoordinatorIsKilled(@TempDir Path directory) throws Exception {
         TestClients clients = cluster.start();
         clients.createTopic(new NewTopic(NAME, 2, (short) 1));

@@ -21,55 +21,61 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 class LibrdkafkaIssuesTest {
     private static final String NAME = "librdkafka";
 
+    /** A change of any connection of the client ends the hang, and no test can exclude one. So the promise must hold in every round. */
+    private static final int ROUND_COUNT = 8;
+
     @RegisterExtension
     final TestCluster cluster = new TestCluster().setControllerCount(1);
 
     @Test
     void continuesTransactionsAfterTheGroupCoordinatorIsKilled() throws Exception {
         TestClients clients = cluster.start();
-        Process producer = killGroupCoordinator(clients, List.of());
+        Process producer = killGroupCoordinator(clients, NAME, List.of());
 
         assertThat(producer.waitFor(Conditions.TIMEOUT))
                 .as("the second transaction has ended")
                 .isTrue();
         assertThat(producer.exitValue()).isZero();
-        waitForOffset(clients, 2);
+        waitForOffset(clients, NAME, 2);
     }
 
     @Test
-    @ExpectedFailure(
-            value = "The broker closes no connection of a librdkafka binding that sets another software name",
-            timingDependent = true)
+    @ExpectedFailure("The broker closes no connection of a librdkafka binding that sets another software name")
     void continuesTransactionsOfABindingWithAnotherSoftwareName() throws Exception {
-        Process producer = killGroupCoordinator(cluster.start(), List.of("other-binding"));
+        TestClients clients = cluster.start();
+        for (int round = 0; round < ROUND_COUNT; round++) {
+            Process producer = killGroupCoordinator(clients, NAME + round, List.of("other-binding"));
 
-        boolean hasEnded = producer.waitFor(Duration.ofSeconds(30));
+            boolean hasEnded = producer.waitFor(Duration.ofSeconds(30));
 
-        assertPromise(() ->
-                assertThat(hasEnded).as("the second transaction has ended").isTrue());
-        assertThat(producer.exitValue()).isZero();
+            assertPromise(() ->
+                    assertThat(hasEnded).as("the second transaction has ended").isTrue());
+            assertThat(producer.exitValue()).isZero();
+            cluster.startNodes();
+        }
     }
 
     /** Starts the producer, and returns it after its first transaction and the kill. */
-    private Process killGroupCoordinator(TestClients clients, List<String> extraArguments) throws Exception {
-        clients.createTieredTopic(NAME, 1);
+    private Process killGroupCoordinator(TestClients clients, String name, List<String> extraArguments)
+            throws Exception {
+        clients.createTieredTopic(name, 1);
         List<String> command = new ArrayList<>(List.of(
                 Programs.findProgram("python"),
                 "src/test/resources/clients/confluent_lost_coordinator.py",
                 cluster.getBootstrapServers(),
-                NAME));
+                name));
         command.addAll(extraArguments);
         Process producer = new ProcessBuilder(command)
                 .redirectError(ProcessBuilder.Redirect.DISCARD)
                 .start();
         cluster.<AutoCloseable>addResource(() -> producer.destroyForcibly().waitFor());
-        waitForOffset(clients, 1);
+        waitForOffset(clients, name, 1);
         clients.waitForFullIsr("__consumer_offsets");
         int coordinatorId = clients.getAdmin()
-                .describeConsumerGroups(List.of(NAME))
+                .describeConsumerGroups(List.of(name))
                 .all()
                 .get()
-                .get(NAME)
+                .get(name)
                 .coordinator()
                 .id();
 
@@ -77,13 +83,13 @@ class LibrdkafkaIssuesTest {
         return producer;
     }
 
-    private static void waitForOffset(TestClients clients, long offset) throws Exception {
+    private static void waitForOffset(TestClients clients, String name, long offset) throws Exception {
         Conditions.waitUntil(
                 "the group has offset=" + offset,
                 () ->
                         clients
                                 .getAdmin()
-                                .listConsumerGroupOffsets(NAME)
+                                .listConsumerGroupOffsets(name)
                                 .partitionsToOffsetAndMetadata()
                                 .get()
                                 .values()

@@ -4,6 +4,7 @@ import static io.tierlog.simulatedio.ExpectedFailures.assertPromise;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tierlog.cli.cluster.NodeName;
+import io.tierlog.controller.bucket.MetadataBucket;
 import io.tierlog.localstore.proxy.Fault;
 import io.tierlog.localstore.proxy.FaultRule;
 import io.tierlog.simulatedio.ExpectedFailure;
@@ -35,12 +36,18 @@ class DurableDeletionTest {
     }
 
     @Test
-    @ExpectedFailure(value = "DeleteRecords is acknowledged before a snapshot has it", timingDependent = true)
+    @ExpectedFailure("DeleteRecords is acknowledged before a snapshot has it")
     void restoresAnAcknowledgedDeletion() throws Exception {
+        // No snapshot reaches the bucket between the acknowledgement and the kill.
+        cluster.getStoreFaults()
+                .setRules(FaultRule.injectFault(Fault.STALL)
+                        .withMethod("PUT")
+                        .withUriPattern("/" + MetadataBucket.KEY_PREFIX));
         deleteRecords();
 
         cluster.killNodes(NodeName.nameController(1));
         cluster.killNodes(NodeName.nameBroker(1));
+        cluster.getStoreFaults().setRules();
         cluster.eraseNodes(NodeName.nameController(1));
         RecoveryData.restoreCluster(cluster).requireSuccess();
         cluster.startNodes();

@@ -3,6 +3,7 @@ package io.tierlog.systemtests.scenarios;
 import static io.tierlog.simulatedio.ExpectedFailures.assertPromise;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tierlog.cli.cluster.NodeName;
 import io.tierlog.localstore.proxy.Fault;
 import io.tierlog.localstore.proxy.FaultRule;
 import io.tierlog.objectstore.ObjectStore.ObjectSummary;
@@ -19,7 +20,7 @@ import org.junit.jupiter.api.Test;
 /** The store returns no error, but the concurrent uploads share so little bandwidth that each exceeds its timeout. */
 class SlowStoreTest extends ScenarioFixture {
     private static final int PARTITION_COUNT = 9;
-    private static final int RANDOM_BYTES_PER_PARTITION = 500_000;
+    private static final int RANDOM_BYTES_PER_RECORD = 500_000;
     private static final Duration TRANSFER_DURATION = Duration.ofSeconds(30);
 
     /** The chunk headers and the checksum trailer of a PUT body. */
@@ -30,46 +31,65 @@ class SlowStoreTest extends ScenarioFixture {
     }
 
     @Test
-    @ExpectedFailure(value = "Concurrent uploads share the rate equally, so most end together", timingDependent = true)
+    @ExpectedFailure("Concurrent uploads share the rate equally, so most end together")
     void commitsAThirdOfTheBacklogWhileTheStoreTakesHalfOfIt() throws Exception {
-        startSlowUploads();
+        // The proxy shares the rate in fragments of up to 256 KB, which must be a small part of each segment.
+        int recordsPerPartition = 8;
+        List<TopicPartition> partitions = createBacklogOnSlowStore(recordsPerPartition);
+        // No upload gets a head start: the store accepts the first byte when every segment is closed.
+        cluster.pauseNodes(NodeName.STORE);
+        setTopicSetting(TOPIC, "segment.ms", 1000);
+        for (TopicPartition partition : partitions) {
+            Conditions.waitUntil(
+                    partition + " has a closed segment",
+                    () -> view.describeReplica(view.findLeader(partition), partition)
+                                    .backlogAgeMs()
+                            > 0);
+        }
+        cluster.resumeNodes(NodeName.STORE);
+        bucket.waitForFaults(Fault.BANDWIDTH_LIMIT, 1);
 
         Thread.sleep(TRANSFER_DURATION.dividedBy(2));
 
-        var partitions = view.describeTopic(TOPIC).partitions();
-        waitForUploads();
-        assertPromise(() -> assertThat(partitions)
-                .filteredOn(partition -> partition.remoteEndOffset() == 1)
+        var entries = view.describeTopic(TOPIC).partitions();
+        waitForUploads(recordsPerPartition);
+        assertPromise(() -> assertThat(entries)
+                .filteredOn(partition -> partition.remoteEndOffset() == recordsPerPartition)
                 .hasSizeGreaterThanOrEqualTo(PARTITION_COUNT / 3));
     }
 
-    private void waitForUploads() throws Exception {
+    private void waitForUploads(int recordsPerPartition) throws Exception {
         Conditions.waitUntil(
                 "every partition is uploaded",
                 TRANSFER_DURATION.multipliedBy(4),
                 () -> view.describeTopic(TOPIC).partitions().stream()
-                        .allMatch(partition -> partition.remoteEndOffset() == 1));
+                        .allMatch(partition -> partition.remoteEndOffset() == recordsPerPartition));
     }
 
-    private void startSlowUploads() throws Exception {
+    private List<TopicPartition> createBacklogOnSlowStore(int recordsPerPartition) throws Exception {
         Random random = new Random(1);
         List<TopicPartition> partitions = startWithTopic(PARTITION_COUNT, Map.of("segment.bytes", "8388608"));
         for (TopicPartition partition : partitions) {
-            byte[] value = new byte[RANDOM_BYTES_PER_PARTITION];
-            random.nextBytes(value);
-            clients.produceValues(partition, List.of(Base64.getEncoder().encodeToString(value)));
+            for (int index = 0; index < recordsPerPartition; index++) {
+                byte[] value = new byte[RANDOM_BYTES_PER_RECORD];
+                random.nextBytes(value);
+                clients.produceValues(partition, List.of(Base64.getEncoder().encodeToString(value)));
+            }
         }
-        bucket.setRules(BucketView.selectUploads(
-                FaultRule.limitUploads(PARTITION_COUNT * RANDOM_BYTES_PER_PARTITION / TRANSFER_DURATION.toSeconds())));
-        setTopicSetting(TOPIC, "segment.ms", 1000);
-        bucket.waitForFaults(Fault.BANDWIDTH_LIMIT, 1);
+        bucket.setRules(BucketView.selectUploads(FaultRule.limitUploads((long) PARTITION_COUNT
+                * recordsPerPartition
+                * RANDOM_BYTES_PER_RECORD
+                / TRANSFER_DURATION.toSeconds())));
+        return partitions;
     }
 
     @Test
     void uploadsTheBacklogWithAtMostTwoTransfersOfEachSegment() throws Exception {
-        startSlowUploads();
+        createBacklogOnSlowStore(1);
+        setTopicSetting(TOPIC, "segment.ms", 1000);
+        bucket.waitForFaults(Fault.BANDWIDTH_LIMIT, 1);
 
-        waitForUploads();
+        waitForUploads(1);
 
         // The link needs TRANSFER_DURATION for one transfer of every segment, so this bounds the time that it is busy.
         long objectBytes = cluster.listObjects("data/").stream()

@@ -1,0 +1,14 @@
+package io.tierlog.systemtests.clients;
+
+import java.lang.reflect.Field;
+
+/** Reads private fields of the Java producer, for tests that choose an interleaving of its threads. */
+final class ProducerInternals {
+    private ProducerInternals() {}
+
+    static Object readField(Object owner, String name) throws ReflectiveOperationException {
+        Field field = owner.getClass().getDeclaredField(name);
+        field.setAccessible(true);
+        return field.get(owner);
+    }
+}
