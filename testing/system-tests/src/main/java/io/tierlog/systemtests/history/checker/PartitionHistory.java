@@ -151,15 +151,15 @@ final class PartitionHistory {
         answeredQueries.add(query);
         answersByStartTime.computeIfAbsent(query.kind(), _ -> new TreeMap<>()).put(query.startNanos(), query);
         committedEnd.addObservation(query.endNanos(), getImpliedEndOffset(query));
-        if (query.kind() == QueryKind.EARLIEST) {
-            logStart.addObservation(query.endNanos(), query.offset());
-        } else if (query.kind() == QueryKind.LATEST_TIERED) {
-            remoteEnd.addObservation(query.endNanos(), query.offset() + 1);
-            stableEnd.addObservation(query.endNanos(), query.offset() + 1);
-        } else if (query.kind() == QueryKind.LATEST_STABLE) {
-            stableEnd.addObservation(query.endNanos(), query.offset());
-        } else if (query.kind() == QueryKind.EARLIEST_LOCAL) {
-            localStart.addObservation(query.endNanos(), query.offset());
+        switch (query.kind()) {
+            case EARLIEST -> logStart.addObservation(query.endNanos(), query.offset());
+            case LATEST_TIERED -> {
+                remoteEnd.addObservation(query.endNanos(), query.offset() + 1);
+                stableEnd.addObservation(query.endNanos(), query.offset() + 1);
+            }
+            case LATEST_STABLE -> stableEnd.addObservation(query.endNanos(), query.offset());
+            case EARLIEST_LOCAL -> localStart.addObservation(query.endNanos(), query.offset());
+            case LATEST, MAX_TIMESTAMP, TIMESTAMP -> {}
         }
     }
 
