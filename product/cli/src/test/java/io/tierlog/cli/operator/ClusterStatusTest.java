@@ -230,7 +230,8 @@ class ClusterStatusTest {
                 2000,
                 gaps,
                 damagedRanges,
-                null);
+                null,
+                0);
         var cluster = new ClusterDescription(
                 new UUID(2, 2),
                 0,
@@ -267,7 +268,8 @@ class ClusterStatusTest {
                 2000,
                 List.of(),
                 List.of(),
-                null);
+                null,
+                0);
     }
 
     private static ClusterStatus createStatus(

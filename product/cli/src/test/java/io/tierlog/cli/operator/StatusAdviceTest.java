@@ -39,7 +39,8 @@ class StatusAdviceTest {
                 0,
                 List.of(),
                 List.of(),
-                null);
+                null,
+                0);
 
         List<String> actions = listActions(
                 true,

@@ -19,6 +19,7 @@ final class LeaderRequests {
     private final ResignationBackoff resignationBackoff = new ResignationBackoff();
     private final LongAdder isrShrinkCount;
     private final LongAdder resignationCount;
+    private final LongAdder skippedOffsetCount;
 
     LeaderRequests(EventLoop loop, ControllerClient controller, Metrics metrics) {
         this.loop = loop;
@@ -27,10 +28,22 @@ final class LeaderRequests {
                 "isr_shrinks_total", "Proposals to remove a slow or disconnected follower from an ISR");
         this.resignationCount = metrics.createCounter(
                 "leader_resignations_total", "Requests to resign the leadership of a partition that could not commit");
+        this.skippedOffsetCount = metrics.createCounter(
+                "skipped_offsets_total",
+                "Offsets that new leaders have skipped, because all in-sync replicas had crashed");
     }
 
     void onTick() {
         resignationBackoff.onTick();
+    }
+
+    void reportSkip(PartitionId partitionId, long startOffset, long endOffset) {
+        LOG.info(
+                "Skipping the offsets [{}, {}) of partition={}: all in-sync replicas have crashed, and consumers may have read records there",
+                startOffset,
+                endOffset,
+                partitionId);
+        skippedOffsetCount.add(endOffset - startOffset);
     }
 
     void countIsrShrinks(int followerCount) {

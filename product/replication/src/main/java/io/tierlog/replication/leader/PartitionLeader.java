@@ -248,6 +248,7 @@ public final class PartitionLeader implements Leadership {
         log.appendEpochMarker(leaderEpoch);
         long skipCount = commitState.getState().getSkipTarget() - log.getEndOffset();
         if (skipCount > 0) {
+            requests.reportSkip(log.getPartitionId(), log.getEndOffset(), log.getEndOffset() + skipCount);
             log.appendAsLeader(RecordBatches.createEmptyBatch(log.getEndOffset(), Math.toIntExact(skipCount)));
         }
         // Only committed records are uploaded, and a restart may have left the high watermark below them.

@@ -58,6 +58,7 @@ public record ClusterDescription(
      * @param remoteSizeBytes the size of the retained remote segments, as produced
      * @param gaps the offsets that recovery has skipped
      * @param damagedRanges the offsets whose object is missing or corrupt, so that a broker's disk may have their only copy
+     * @param skipTarget the exclusive end of the offsets that the last crash of all in-sync replicas has skipped, or 0
      */
     public record PartitionEntry(
             int index,
@@ -75,5 +76,6 @@ public record ClusterDescription(
             long remoteSizeBytes,
             List<OffsetRange> gaps,
             List<OffsetRange> damagedRanges,
-            @Nullable OffsetRange unreadableTail) {}
+            @Nullable OffsetRange unreadableTail,
+            long skipTarget) {}
 }

@@ -99,7 +99,8 @@ public final class ClusterDescriptions {
                 computeRemoteBytes(remoteLog),
                 remoteLog.listLostRanges(),
                 remoteLog.damagedRanges(),
-                state.findUnreadableTail());
+                state.findUnreadableTail(),
+                state.getSkipTarget());
     }
 
     /** Returns the size of the uploaded batches as produced. */

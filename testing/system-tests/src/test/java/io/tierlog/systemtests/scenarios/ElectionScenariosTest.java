@@ -5,6 +5,7 @@ import static org.apache.kafka.common.requests.ListOffsetsRequest.LATEST_TIMESTA
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tierlog.cli.cluster.NodeName;
+import io.tierlog.metadata.ReadAhead;
 import java.util.List;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
@@ -64,7 +65,7 @@ class ElectionScenariosTest extends ScenarioFixture {
         restoreCluster();
 
         assertThat(view.describePartition(PARTITION).remoteEndOffset()).isZero();
-        assertThat(view.findOffset(PARTITION, LATEST_TIMESTAMP)).isEqualTo(11);
+        assertThat(view.findOffset(PARTITION, LATEST_TIMESTAMP)).isEqualTo(11 + ReadAhead.MARGIN);
         verifyHistory();
     }
 

@@ -154,7 +154,7 @@ final class RecordingClients {
         history.assertConsistent();
     }
 
-    /** Polls once, checks that no offset is repeated or skipped outside a reported gap, and advances {@code positions}. */
+    /** Polls once, checks that no offset is repeated or skipped outside a reported gap or skip, and advances {@code positions}. */
     void pollRecords(KafkaConsumer<String, String> consumer, Map<TopicPartition, Long> positions) {
         for (ConsumerRecord<String, String> received : consumer.poll(Duration.ofMillis(100))) {
             TopicPartition partition = new TopicPartition(received.topic(), received.partition());
@@ -202,9 +202,13 @@ final class RecordingClients {
 
     private void assertGapReported(TopicPartition partition, OffsetRange skippedOffsets) {
         try {
-            assertThat(view.describePartition(partition).gaps())
-                    .as("reported gaps of %s", partition)
-                    .contains(skippedOffsets);
+            var description = view.describePartition(partition);
+            Long knownOffset = history.findNextOffset(partition, skippedOffsets.startOffset());
+            if (skippedOffsets.endOffset() == description.skipTarget()
+                    && (knownOffset == null || knownOffset >= skippedOffsets.endOffset())) {
+                return;
+            }
+            assertThat(description.gaps()).as("reported gaps of %s", partition).contains(skippedOffsets);
         } catch (IOException failure) {
             throw new AssertionError("A consumer of %s skipped %s".formatted(partition, skippedOffsets), failure);
         }
