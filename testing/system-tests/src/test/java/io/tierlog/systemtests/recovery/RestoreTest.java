@@ -1,5 +1,6 @@
 package io.tierlog.systemtests.recovery;
 
+import io.tierlog.metadata.ReadAhead;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -107,7 +108,7 @@ class RestoreTest {
                 .requireSuccess();
         cluster.startNodes();
         clients.waitForFullIsr(PARTITION.topic());
-        assertThat(produceValues(10).getFirst()).isEqualTo(4010);
+        assertThat(produceValues(10).getFirst()).isEqualTo(4010 + ReadAhead.MARGIN);
         assertThat(clients.readValues(PARTITION)).isEqualTo(expectedValues);
 
         String firstKey = RecoveryData.listSegmentKeys(cluster).getFirst();

@@ -204,7 +204,7 @@ final class RecordingClients {
         try {
             var description = view.describePartition(partition);
             Long knownOffset = history.findNextOffset(partition, skippedOffsets.startOffset());
-            if (skippedOffsets.endOffset() == description.skipTarget()
+            if (skippedOffsets.endOffset() <= description.skipTarget()
                     && (knownOffset == null || knownOffset >= skippedOffsets.endOffset())) {
                 return;
             }

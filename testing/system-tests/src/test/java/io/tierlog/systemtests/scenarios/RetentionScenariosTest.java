@@ -1,5 +1,6 @@
 package io.tierlog.systemtests.scenarios;
 
+import io.tierlog.metadata.ReadAhead;
 import static io.tierlog.systemtests.harness.Conditions.waitUntil;
 import static org.apache.kafka.common.requests.ListOffsetsRequest.EARLIEST_LOCAL_TIMESTAMP;
 import static org.apache.kafka.common.requests.ListOffsetsRequest.EARLIEST_TIMESTAMP;
@@ -49,7 +50,8 @@ class RetentionScenariosTest extends ScenarioFixture {
         assertThat(logStartOffset).isGreaterThan(firstStartOffset);
         prober.waitForSteps(5);
         prober.stop();
-        assertThat(view.findOffset(PARTITION, EARLIEST_LOCAL_TIMESTAMP)).isEqualTo(history.getEndOffset(PARTITION));
+        // Only the skip may still be local.
+assertThat(view.findOffset(PARTITION, EARLIEST_LOCAL_TIMESTAMP)).isIn(history.getEndOffset(PARTITION), history.getEndOffset(PARTITION) + ReadAhead.MARGIN);
         waitUntil(
                 "the expired objects are deleted",
                 () -> BucketView.getStartOffset(bucket.listSegmentKeys(TOPIC).getFirst()) == logStartOffset);
