@@ -16,6 +16,7 @@ import io.tierlog.systemtests.harness.TestCluster;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -43,6 +44,8 @@ class StoredDataTest {
         cluster.startNodes();
         TestClients clients = cluster.getClients();
 
+        // Records of 0.1.0 become readable once they are in a tail object, which no node serves.
+        assertThat(clients.getOffset(LOCAL_PARTITION, OffsetSpec.latest())).isEqualTo(RECORD_COUNT);
         // Without the store, these records can come only from the broker's files.
         cluster.getStoreFaults().setRules(FaultRule.injectFault(Fault.RESET));
         assertThat(readEvents(LOCAL_PARTITION)).isEqualTo(FormatFixture.createEvents(LOCAL_PARTITION, 0, RECORD_COUNT));

@@ -1,11 +1,11 @@
 package io.tierlog.systemtests.recovery;
 
-import io.tierlog.metadata.ReadAhead;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.tierlog.cli.cluster.NodeName;
 import io.tierlog.controller.bucket.BucketConfig;
+import io.tierlog.metadata.ReadAhead;
 import io.tierlog.server.operator.OperatorRequest;
 import io.tierlog.systemtests.harness.BucketSnapshots;
 import io.tierlog.systemtests.harness.Conditions;

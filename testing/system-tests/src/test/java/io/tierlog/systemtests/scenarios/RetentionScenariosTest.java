@@ -1,12 +1,12 @@
 package io.tierlog.systemtests.scenarios;
 
-import io.tierlog.metadata.ReadAhead;
 import static io.tierlog.systemtests.harness.Conditions.waitUntil;
 import static org.apache.kafka.common.requests.ListOffsetsRequest.EARLIEST_LOCAL_TIMESTAMP;
 import static org.apache.kafka.common.requests.ListOffsetsRequest.EARLIEST_TIMESTAMP;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tierlog.cli.cluster.NodeName;
+import io.tierlog.metadata.ReadAhead;
 import io.tierlog.server.operator.ClusterDescription.PartitionEntry;
 import java.util.List;
 import java.util.Map;
@@ -51,7 +51,8 @@ class RetentionScenariosTest extends ScenarioFixture {
         prober.waitForSteps(5);
         prober.stop();
         // Only the skip may still be local.
-assertThat(view.findOffset(PARTITION, EARLIEST_LOCAL_TIMESTAMP)).isIn(history.getEndOffset(PARTITION), history.getEndOffset(PARTITION) + ReadAhead.MARGIN);
+        assertThat(view.findOffset(PARTITION, EARLIEST_LOCAL_TIMESTAMP))
+                .isIn(history.getEndOffset(PARTITION), history.getEndOffset(PARTITION) + ReadAhead.MARGIN);
         waitUntil(
                 "the expired objects are deleted",
                 () -> BucketView.getStartOffset(bucket.listSegmentKeys(TOPIC).getFirst()) == logStartOffset);
