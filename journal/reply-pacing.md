@@ -55,7 +55,7 @@ Horizon also has these conditions:
 - **Every request in flight** is a non-transactional `acks=all` write to topics with `remote.ack.enable`, without an error or a quota delay. Anything else, and a closing listener, sends the delayed responses at once.
 
 **All figures below are from a model in virtual time**, `ProducerModel` and `StoreModel` in the server's tests: three seeds of 30 s, a PUT every 20 ms, objects that repeat two predecessors, independent PUT times, about 5 ms from the socket to the consumer, and
-no CPU limit. Cells have the range of the consumers' p99 and the worst acknowledgement p99 in ms, or records/s. `PacingComparison`, which has the other rules, is in the commit "Compare four pacing rules in the producer model", and the next one removes it.
+no CPU limit. Cells have the range of the consumers' p99 and the worst acknowledgement p99 in ms, or records/s. `PacingComparison`, which has the other rules, is in c5e8c563, and a6bd40ea removes it.
 
 | Load, store, records/s | None | Constant | Reserve | Quantile | Horizon |
 |---|---|---|---|---|---|
@@ -99,6 +99,11 @@ Variants of Horizon, one seed each, as the consumers' p99 on the standard store.
 | A minimum elasticity of 0.3, 0.5 or 0.7 | 200 threads with 20 ms of work send 1,468, 1,783 or 2,173 records/s; 2,175 without pacing |
 | Counting free slots as complete responses | 50 ms at 65,000: the Java client uses a free slot within 5 ms |
 
+## On real processes
+
+One run each, on a heavily loaded machine, with one PUT in flight, a 30 ms store, and a Java producer at 2,000 records/s over 12 partitions. The mean of the `pacing` stage was 30 ms for a default topic, 0.007 ms with `remote.ack.enable=false`,
+and 0.014 ms in transactions. That shows which writes are paced; it is no latency figure.
+
 ## What remains
 
 - Threads that wait for each acknowledgement look like independent arrivals if they work for about as long as they wait, or if a request has only two records. They then lose up to a fifth of their rate.
@@ -125,4 +130,17 @@ partitions after 78 to 95 s. Without `remote.ack.enable` each commit waited for 
 
 Rejected: answering a heartbeat ahead of the commits, because responses must be in order; and counting a commit as a heartbeat, because librdkafka also ends the session on its own side when no heartbeat is answered.
 
-Through a reader, each commit still waits for one round trip to the coordinator, which limits the rate of one connection.
+Also rejected: running only the last of several buffered commits, and copying its response to the others. That would lift every limit on the rate, but the coordinator would not know the skipped commits, and so could not refuse
+[their retry behind a later one](bugs/repeated-commit-replaces-later-one.md).
+
+One run each of a librdkafka consumer that commits after every record, on a heavily loaded machine, with one PUT in flight:
+
+| Commits/s | Store | Broker memory | Duration | Completed/s | Slowest commit |
+|---|---|---|---|---|---|
+| 1,000 | 100 ms | 1 GiB | 150 s | 997 | 439 ms |
+| 4,000 | 30 ms | 1 GiB | 30 s | 3,982 | 482 ms |
+| 4,000, `remote.ack.enable=false` | 100 ms | 1 GiB | 30 s | 3,999 | 335 ms |
+| 10,000 | 100 ms | 4 GiB, the default | 30 s | 9,788 | 725 ms |
+| 10,000 | 100 ms | 1 GiB | 30 s | **4,623** | 16 s, and growing |
+
+So a limit remains: the commits that fit the memory, per wait for the bucket. A consumer that stays above it still delays its heartbeats. Through a reader, each commit also waits for one round trip to the coordinator.
