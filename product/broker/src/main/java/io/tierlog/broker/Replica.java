@@ -194,6 +194,7 @@ final class Replica implements PartitionReplication.Listener {
                 clock, loop, served, log, tiering, leader, transactionRouter, appendQueue, durability);
         served.setLeadership(leader);
         tiering.startLeading(leader.getLeaderEpoch());
+        tiering.adoptOpenSegment();
     }
 
     @Override

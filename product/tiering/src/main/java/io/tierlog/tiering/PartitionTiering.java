@@ -32,6 +32,9 @@ public interface PartitionTiering {
 
     void stopLeading();
 
+    /** Follows {@link #startLeading} on a writable leader, whose epoch may have begun with a skip. Its segment then closes by age too. */
+    void adoptOpenSegment();
+
     /** Precedes each append of the leader, and closes the open segment if {@code sizeBytes} do not fit. It is on the hot path. */
     void prepareAppend(int sizeBytes);
 

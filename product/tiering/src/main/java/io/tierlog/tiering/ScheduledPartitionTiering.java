@@ -137,6 +137,11 @@ final class ScheduledPartitionTiering implements PartitionTiering, ScrubbedRepli
     }
 
     @Override
+    public void adoptOpenSegment() {
+        closer.adoptOpenSegment();
+    }
+
+    @Override
     public void prepareAppend(int sizeBytes) {
         closer.prepareAppend(sizeBytes);
     }

@@ -96,9 +96,14 @@ public final class SegmentCloser {
             }
             closeSegment();
         }
-        segmentStartNanos = clock.getMonotonicNanos();
-        jitterFraction = random.nextDouble();
-        scheduleAgeTimer();
+        startAgeTimer();
+    }
+
+    /** Starts the timer of a segment that a skip has opened, without {@link #prepareAppend}. */
+    public void adoptOpenSegment() {
+        if (ageTimer == null && findOpenSegment() != null) {
+            startAgeTimer();
+        }
     }
 
     /** Closes the segment that holds the record before {@code endOffset}, if it is open. */
@@ -220,6 +225,12 @@ public final class SegmentCloser {
         return topic.getPolicy().appliesRetention() && config.retentionMs() >= 0
                 ? Math.min(jitteredMs, staggerLimit(Math.max(config.retentionMs(), MIN_RETENTION_LIFETIME_MS)))
                 : jitteredMs;
+    }
+
+    private void startAgeTimer() {
+        segmentStartNanos = clock.getMonotonicNanos();
+        jitterFraction = random.nextDouble();
+        scheduleAgeTimer();
     }
 
     private void scheduleAgeTimer() {

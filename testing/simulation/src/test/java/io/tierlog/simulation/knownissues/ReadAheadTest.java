@@ -226,6 +226,23 @@ class ReadAheadTest extends KnownIssueFixture {
         assertThat(consumeValues(orders).values()).containsExactly("first", "second", "third", "fourth");
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void uploadsASegmentThatStartsWithASkipAfterSegmentMs(int laterRecordCount) {
+        // With more replicas, a later leader change would close the segment.
+        PartitionId single =
+                createTopic("single", List.of(1), Map.of("remote.ack.enable", "true", "segment.ms", "20000"));
+        produceValue(single, "first");
+        killBrokers(FIRST_BROKERS);
+        recoverPartitions();
+        if (laterRecordCount > 0) {
+            produceValue(single, "second");
+        }
+        runForSeconds(30);
+
+        assertThat(getRemoteLog(single).endOffset()).isEqualTo(SKIP_TARGET + laterRecordCount);
+    }
+
     @Test
     void skipsNothingWithoutRemoteAcknowledgements() {
         PartitionId scans = createTopic("scans", FIRST_BROKERS, LOCAL_ACK);
