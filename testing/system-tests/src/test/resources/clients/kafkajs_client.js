@@ -68,6 +68,8 @@ async function printRecords(groupId, autoCommit, startOffsets) {
     startOffsets.forEach(({ partition, offset }) => consumer.seek({ topic, partition, offset }));
   });
   await consumer.disconnect();
+  // After a crash of the only broker, something in kafkajs keeps the event loop running.
+  process.exit(0);
 }
 
 // kafkajs has no consumer without a group, so this uses a new group and commits nothing.

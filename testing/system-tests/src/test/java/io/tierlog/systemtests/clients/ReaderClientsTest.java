@@ -8,11 +8,9 @@ import io.tierlog.localstore.proxy.Fault;
 import io.tierlog.localstore.proxy.FaultRule;
 import io.tierlog.objectstore.ObjectStore;
 import io.tierlog.systemtests.harness.Conditions;
-import io.tierlog.systemtests.harness.ServiceProcess;
 import io.tierlog.systemtests.harness.TestClients;
 import io.tierlog.systemtests.harness.TestCluster;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -43,14 +41,6 @@ class ReaderClientsTest {
 
     @TempDir
     Path directory;
-
-    private record Job(String name, ServiceProcess service, Path outputFile, Path errorFile) {
-        List<PrintedRecord> readOutput() throws IOException {
-            return PrintedRecord.parseRecords(Files.readString(outputFile)).stream()
-                    .sorted(Comparator.comparingInt(PrintedRecord::partition))
-                    .toList();
-        }
-    }
 
     /** The topic replaces a deleted one of its name, has lost its start to retention, and has a gap. No broker runs. */
     @Test
@@ -83,11 +73,12 @@ class ReaderClientsTest {
                         .map(key -> FaultRule.injectFault(Fault.SERVER_ERROR).withUriPattern(Pattern.quote(key)))
                         .toList());
 
-        List<Job> jobs = new ArrayList<>();
+        List<ClientJob> jobs = new ArrayList<>();
         for (ClientProgram client : ClientProgram.values()) {
             // KafkaJS reads only in a group, which needs a broker.
             if (client != ClientProgram.KAFKAJS) {
-                jobs.add(startJob(
+                jobs.add(ClientJob.startJob(
+                        cluster,
                         client.name(),
                         client.createProcess(
                                 "consume", getSettings(), Map.of("topic", TOPIC, "count", expectedRecords.size()))));
@@ -102,16 +93,10 @@ class ReaderClientsTest {
                 "--add-exports=java.base/jdk.internal.ref=ALL-UNNAMED",
                 "--add-exports=java.base/sun.util.calendar=ALL-UNNAMED");
         spark.command().addAll(List.of(cluster.getLayout().getReaderServers(), TOPIC));
-        jobs.add(startJob("Spark", spark));
-        for (Job job : jobs) {
+        jobs.add(ClientJob.startJob(cluster, "Spark", spark));
+        for (ClientJob job : jobs) {
             // kcat buffers the end of its output.
-            Conditions.waitUntil(
-                    job.name() + " has read half of the records before the gap",
-                    () -> job.readOutput().size() > earlierCount / 2
-                            || !job.service().getProcess().isAlive());
-            assertThat(job.service().getProcess().isAlive())
-                    .as("%s runs: %s", job.name(), Files.readString(job.errorFile()))
-                    .isTrue();
+            job.waitForRecords(earlierCount / 2 + 1);
         }
         int leaderPort = readers.getAdmin()
                 .describeTopics(List.of(TOPIC))
@@ -127,8 +112,8 @@ class ReaderClientsTest {
                 + 1));
         cluster.getStoreFaults().setRules();
 
-        for (Job job : jobs) {
-            assertOutput(job, expectedRecords);
+        for (ClientJob job : jobs) {
+            job.assertOutput(expectedRecords);
         }
     }
 
@@ -137,11 +122,12 @@ class ReaderClientsTest {
         TestClients clients = cluster.start();
         createTopic(clients);
         List<PrintedRecord> expectedRecords = writeRecords(clients, "uploaded");
-        List<Job> jobs = new ArrayList<>();
+        List<ClientJob> jobs = new ArrayList<>();
         for (ClientProgram client : ClientProgram.values()) {
             for (String protocol : client.listGroupProtocols()) {
                 String group = client + "-" + protocol;
-                jobs.add(startJob(
+                jobs.add(ClientJob.startJob(
+                        cluster,
                         group,
                         client.createProcess(
                                 "group",
@@ -157,8 +143,8 @@ class ReaderClientsTest {
                                         protocol))));
             }
         }
-        for (Job job : jobs) {
-            assertOutput(job, expectedRecords);
+        for (ClientJob job : jobs) {
+            job.assertOutput(expectedRecords);
             assertThat(clients.getAdmin()
                             .listConsumerGroupOffsets(job.name())
                             .partitionsToOffsetAndMetadata()
@@ -249,20 +235,5 @@ class ReaderClientsTest {
 
     private Map<String, String> getSettings() throws IOException {
         return Map.of("bootstrap.servers", cluster.getLayout().getReaderServers());
-    }
-
-    private Job startJob(String name, ProcessBuilder builder) throws IOException {
-        Path outputFile = directory.resolve(name + ".out");
-        Path errorFile = cluster.getDirectory().getPath().resolve(name + ".log");
-        builder.redirectOutput(outputFile.toFile()).redirectError(errorFile.toFile());
-        return new Job(name, cluster.addResource(new ServiceProcess(builder)), outputFile, errorFile);
-    }
-
-    private static void assertOutput(Job job, List<PrintedRecord> expectedRecords) throws Exception {
-        Process process = job.service().getProcess();
-        assertThat(process.waitFor(Conditions.TIMEOUT) && process.exitValue() == 0)
-                .as("%s has succeeded: %s", job.name(), Files.readString(job.errorFile()))
-                .isTrue();
-        assertThat(job.readOutput()).as(job.name()).isEqualTo(expectedRecords);
     }
 }
