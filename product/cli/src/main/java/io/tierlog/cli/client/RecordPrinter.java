@@ -5,15 +5,24 @@ import com.fasterxml.jackson.core.JsonGenerator;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteBuffer;
+import java.nio.charset.CharacterCodingException;
 import java.nio.charset.StandardCharsets;
 import java.time.Instant;
 import java.util.Objects;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.header.Header;
+import org.apache.kafka.common.header.internals.RecordHeader;
+import org.apache.kafka.common.utils.Utils;
 import org.jspecify.annotations.Nullable;
 
-/** Streams records as lines of unchanged bytes, or as one JSON array with keys and values decoded as UTF-8. */
+/** Streams records as lines of unchanged bytes, or as one JSON array from which every byte can be recovered. */
 final class RecordPrinter implements Closeable {
+    /** The bytes of a header's key until {@link Header#key} is called, which replaces those that are not UTF-8. */
+    private static final VarHandle HEADER_KEY_BUFFER = findHeaderKeyBuffer();
+
     private final OutputStream output;
     private final @Nullable JsonGenerator json;
     private final @Nullable String keySeparator;
@@ -72,20 +81,48 @@ final class RecordPrinter implements Closeable {
         json.writeNumberField("partition", record.partition());
         json.writeNumberField("offset", record.offset());
         json.writeNumberField("timestampMs", record.timestamp());
-        json.writeStringField("key", decodeText(record.key()));
-        json.writeStringField("value", decodeText(record.value()));
+        printBytesField(json, "key", record.key());
+        printBytesField(json, "value", record.value());
         json.writeArrayFieldStart("headers");
         for (Header header : record.headers()) {
             json.writeStartObject();
-            json.writeStringField("key", header.key());
-            json.writeStringField("value", decodeText(header.value()));
+            printBytesField(json, "key", getKeyBytes(header));
+            printBytesField(json, "value", header.value());
             json.writeEndObject();
         }
         json.writeEndArray();
         json.writeEndObject();
     }
 
-    private static @Nullable String decodeText(byte @Nullable [] bytes) {
-        return bytes == null ? null : new String(bytes, StandardCharsets.UTF_8);
+    /** Prints the field {@code name} if {@code bytes} are null or UTF-8, and otherwise that name with the suffix {@code Base64}. */
+    private static void printBytesField(JsonGenerator json, String name, byte @Nullable [] bytes) throws IOException {
+        if (bytes == null) {
+            json.writeNullField(name);
+            return;
+        }
+        try {
+            json.writeStringField(
+                    name,
+                    StandardCharsets.UTF_8
+                            .newDecoder()
+                            .decode(ByteBuffer.wrap(bytes))
+                            .toString());
+        } catch (CharacterCodingException _) {
+            json.writeBinaryField(name + "Base64", bytes);
+        }
+    }
+
+    private static byte[] getKeyBytes(Header header) {
+        ByteBuffer keyBuffer = (ByteBuffer) HEADER_KEY_BUFFER.get((RecordHeader) header);
+        return keyBuffer == null ? header.key().getBytes(StandardCharsets.UTF_8) : Utils.toArray(keyBuffer);
+    }
+
+    private static VarHandle findHeaderKeyBuffer() {
+        try {
+            return MethodHandles.privateLookupIn(RecordHeader.class, MethodHandles.lookup())
+                    .findVarHandle(RecordHeader.class, "keyBuffer", ByteBuffer.class);
+        } catch (ReflectiveOperationException e) {
+            throw new LinkageError("RecordHeader of this kafka-clients version has no field keyBuffer", e);
+        }
     }
 }
