@@ -12,7 +12,8 @@ import picocli.CommandLine.Option;
 
 @Command(
         name = "stop",
-        description = "Stop a local cluster, or one node. A full stop first uploads every committed record.")
+        description =
+                "Stop a local cluster, or one node. A full stop first uploads every committed record, and exits with 1 if it stops without that.")
 @SuppressWarnings("NullAway.Init")
 final class ClusterStopCommand extends BaseCommand {
     @Option(names = "--directory", required = true, paramLabel = "DIR", description = "The directory of the cluster.")
@@ -49,17 +50,19 @@ final class ClusterStopCommand extends BaseCommand {
         ClusterStopper stopper = new ClusterStopper(directory, this::printMessage);
         List<String> runningNodes =
                 stopper.listRunningNodes(nodes).stream().map(NodeName::toString).toList();
-        boolean flushed = false;
+        boolean requiresFlush = !kill && node == null && !runningNodes.isEmpty();
+        boolean flushed = requiresFlush && stopper.flushCluster(Duration.ofSeconds(flushTimeoutSeconds));
         if (kill) {
             stopper.killNodes(nodes);
         } else {
-            flushed = node == null
-                    && !runningNodes.isEmpty()
-                    && stopper.flushCluster(Duration.ofSeconds(flushTimeoutSeconds));
             stopper.stopNodes(nodes);
         }
         String summary = runningNodes.isEmpty() ? "Already stopped" : "Stopped " + String.join(", ", runningNodes);
         printResult(
                 new Result(runningNodes, flushed), (flushed ? "Every committed record is uploaded\n" : "") + summary);
+        if (requiresFlush && !flushed) {
+            throw new CommandException(
+                    "The cluster has stopped without a complete flush; keep the brokers' data directories");
+        }
     }
 }

@@ -121,12 +121,26 @@ class ClusterLauncherTest {
         cluster.getStoreFaults().setRules(FaultRule.injectFault(Fault.RESET));
 
         assertThat(runClusterCommand("stop", "--flush-timeout-seconds", "2")
-                        .requireSuccess()
+                        .requireExitCode(1)
                         .stderr())
                 .contains("Could not flush", "events-0");
         assertNoNodeRuns();
         runClusterCommand("start").requireSuccess();
         assertThat(clients.readValues(PARTITION)).isEqualTo(VALUES);
+    }
+
+    @Test
+    void failsAStopThatCannotFlush() throws Exception {
+        TestClients clients = cluster.setBrokerCount(1).setControllerCount(1).start();
+        clients.createTopic(new NewTopic(PARTITION.topic(), 1, (short) 1));
+        clients.produceValues(PARTITION, VALUES);
+        cluster.killNodes(NodeName.nameController(1));
+
+        CommandResult result = runClusterCommand("stop", "--flush-timeout-seconds=2", "--json");
+
+        assertThat(result.requireExitCode(1).parseJson().get("flushed").asBoolean())
+                .isFalse();
+        assertNoNodeRuns();
     }
 
     @Test

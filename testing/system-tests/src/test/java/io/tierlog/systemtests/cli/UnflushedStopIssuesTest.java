@@ -5,9 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tierlog.cli.cluster.NodeName;
 import io.tierlog.simulatedio.ExpectedFailure;
-import io.tierlog.systemtests.harness.CommandResult;
 import io.tierlog.systemtests.harness.Conditions;
-import io.tierlog.systemtests.harness.Programs;
 import io.tierlog.systemtests.harness.TestClients;
 import io.tierlog.systemtests.harness.TestCluster;
 import java.time.Duration;
@@ -25,24 +23,6 @@ class UnflushedStopIssuesTest {
 
     @RegisterExtension
     final TestCluster cluster = new TestCluster().setControllerCount(1).setBrokerCount(1);
-
-    @Test
-    @ExpectedFailure("cluster stop exits with 0 after a failed flush")
-    void failsAStopThatCannotFlush() throws Exception {
-        startWithRecord();
-        cluster.killNodes(NodeName.nameController(1));
-
-        CommandResult result = Programs.runTierlog(
-                "cluster",
-                "stop",
-                "--directory=" + cluster.getDirectory().getPath(),
-                "--flush-timeout-seconds=2",
-                "--json");
-
-        assertThat(result.parseJson().get("flushed").asBoolean()).isFalse();
-        assertThat(result.exitCode()).isIn(0, 1);
-        assertPromise(() -> assertThat(result.exitCode()).isOne());
-    }
 
     /** The leader uploads for a reader's query at most once in 30 s, so the test passes if its set-up takes longer. */
     @Test
