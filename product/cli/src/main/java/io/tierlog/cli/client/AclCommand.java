@@ -180,7 +180,7 @@ public final class AclCommand {
         }
     }
 
-    @Command(name = "add", aliases = "create", description = "Allow or deny a user operations on a resource.")
+    @Command(name = "add", description = "Allow or deny a user operations on a resource.")
     static final class Add extends ChangeCommand {
         @Override
         protected void runCommand() throws Exception {
@@ -192,10 +192,7 @@ public final class AclCommand {
         }
     }
 
-    @Command(
-            name = "remove",
-            aliases = "delete",
-            description = "Remove the bindings that 'acl add' creates with the same options.")
+    @Command(name = "remove", description = "Remove the bindings that 'acl add' creates with the same options.")
     static final class Remove extends ChangeCommand {
         @Override
         protected void runCommand() throws Exception {
