@@ -11,3 +11,5 @@
 - **A failed attempt** abandoned the key after those errors too. `LatePutScenariosTest.deletesAPurgedSegmentThatAFailedPutHasRestored` then passed, but `UploadTest.drainsALongBacklogWithoutRepeatingFinishedUploads` failed:
   19 of 2,000 objects were written twice. From the code, each failed PUT would also keep a key in every broker's metadata for 6 hours, without a bound while a store fails a share of its calls. It was undone.
   No number of repeated deletions covers a PUT that is delayed beyond the last of them.
+- **The second fix** replaced the first. A failed PUT of any kind keeps its key and gets a [deferred deletion](../deletion-queue.md#deferred-deletions), so nothing is uploaded twice. Both tests of `LatePutScenariosTest` pass.
+  `UploadTest.keepsTheBytesOfAnObjectWhenADuplicatePutArrivesLate` requires the late PUT under the committed key again, and that entry.

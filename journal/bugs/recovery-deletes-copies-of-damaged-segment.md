@@ -18,4 +18,4 @@ recovery without a copy would have made it a gap.
 **Test.** `DamagedSegmentRestoreTest.recoversTheRecordsFromASurvivingDisk` failed before the fix. The tester's script now reads 200 of 200 records.
 `electsNoOldDiskThatLacksTheSegment` fails without the comparison in elections; the one in recoveries has no test of its own.
 
-**Cost.** The successors of the damaged segment are uploaded again, and are unreadable until then. The replaced objects stay in the bucket, where `verify` lists them as unknown.
+**Cost.** The successors of the damaged segment are uploaded again, and are unreadable until then. The replaced objects stay in the bucket [until their offsets are removed](purge-leaves-replaced-objects.md).

@@ -75,6 +75,8 @@ final class ImageBuilder extends ImageComponents {
                 changeRemoteLog(partitionId, log -> log.addDetachedSegments(segments));
                 deletionQueue = deletionQueue.cancelAborts(segments);
             }
+            case MetadataRecord.DeletionsDeferred deferred ->
+                changeRemoteLog(deferred.partitionId(), log -> log.deferDeletions(deferred.deletions()));
             case MetadataRecord.OffsetsReserved reserved ->
                 changeRemoteLog(reserved.partitionId(), log -> log.reserveOffsets(reserved.endOffset()));
             case MetadataRecord.SegmentsReplaced replaced ->
@@ -218,7 +220,7 @@ final class ImageBuilder extends ImageComponents {
             return;
         }
         deletionQueue = deletionQueue.removeDeletion(deletion);
-        if (deletion.reason() == Reason.ABORTED) {
+        if (deletion.reason() == Reason.ABORTED || deletion.reason() == Reason.DEFERRED) {
             queueDeletion(deletion.partitionId(), deletion.target(), Reason.ABORTED_SECOND_PASS);
         }
     }

@@ -5,6 +5,7 @@ public final class MetadataLimits {
     public static final int MAX_PARTITION_COUNT = 30_000;
     public static final int MAX_REPLICA_COUNT = 120_000;
     public static final int MAX_OPEN_UPLOADS_PER_PARTITION = 64;
+    public static final int MAX_FAILED_PUTS_PER_PARTITION = 1024;
     /** With this many entries outside pages, a partition begins no segment upload until it has committed a page. */
     public static final int MAX_RECENT_SEGMENTS_PER_PARTITION = 4096;
     /** With this many queued deletions while deletion is off, no further record is removed. */

@@ -92,6 +92,9 @@ public sealed interface MetadataRecord {
     /** Adds to {@link RemoteLog#detachedSegments}, and cancels the deletion of those that were aborted. */
     record SegmentsDetached(PartitionId partitionId, List<RemoteSegment> segments) implements MetadataRecord {}
 
+    /** Adds to {@link RemoteLog#deferredDeletions}. */
+    record DeletionsDeferred(PartitionId partitionId, List<DeferredDeletion> deletions) implements MetadataRecord {}
+
     /** Sets {@link RemoteLog#reservedEndOffset}. */
     record OffsetsReserved(PartitionId partitionId, long endOffset) implements MetadataRecord {}
 

@@ -37,8 +37,10 @@ public record PendingDeletion(
         COMPACTED,
         TOPIC_DELETED,
         ABORTED,
-        /** The repeated deletion of an aborted upload, which removes the object of a late PUT. */
-        ABORTED_SECOND_PASS;
+        /** The repeated deletion after {@link #ABORTED} or {@link #DEFERRED}, which removes the object of a late PUT. */
+        ABORTED_SECOND_PASS,
+        /** The offsets of a {@link DeferredDeletion} are removed. */
+        DEFERRED;
 
         /** Returns whether the key may also have incomplete multipart uploads. */
         public boolean isAborted() {

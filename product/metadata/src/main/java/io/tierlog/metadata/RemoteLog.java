@@ -33,6 +33,7 @@ import org.jspecify.annotations.Nullable;
  * @param lostUploadEndOffset the end of the last such gap that may have records which had reached the bucket, or 0. No other
  *     gap has a record that was acknowledged with {@code remote.ack.enable}
  * @param savedProducers null unless the last object is deleted or hidden, and producers wrote shortly before that
+ * @param deferredDeletions the objects that are deleted with their offsets, in addition to the entries of the chain
  */
 public record RemoteLog(
         long logStartOffset,
@@ -52,7 +53,8 @@ public record RemoteLog(
         @AddedField long undeletedEndOffset,
         @AddedField long lostEndOffset,
         @AddedField long lostUploadEndOffset,
-        @AddedField @Nullable SavedProducers savedProducers) {
+        @AddedField @Nullable SavedProducers savedProducers,
+        @AddedField List<DeferredDeletion> deferredDeletions) {
     /** The reservation after a restore, whose snapshot may lack the latest one, and in metadata of 0.1.0. */
     public static final long NO_RESERVATION = 0;
 

@@ -32,6 +32,7 @@ final class RemoteLogBuilder extends RemoteLogComponents {
     public RemoteLog buildRemoteLog() {
         detachedSegments = removeElements(detachedSegments, segment -> segment.startOffset() < endOffset);
         damagedRanges = removeElements(damagedRanges, range -> range.endOffset() <= retainedStartOffset);
+        queueDeferredDeletions(deletion -> deletion.endOffset() <= Math.min(retainedStartOffset, endOffset));
         return super.buildRemoteLog();
     }
 
@@ -47,6 +48,12 @@ final class RemoteLogBuilder extends RemoteLogComponents {
         detachedSegments = Stream.concat(detachedSegments.stream(), addedSegments.stream())
                 .distinct()
                 .sorted(Comparator.comparingLong(RemoteSegment::startOffset))
+                .toList();
+    }
+
+    void deferDeletions(List<DeferredDeletion> deletions) {
+        deferredDeletions = Stream.concat(deferredDeletions.stream(), deletions.stream())
+                .distinct()
                 .toList();
     }
 
@@ -69,6 +76,11 @@ final class RemoteLogBuilder extends RemoteLogComponents {
         requireChainEnd(segment.startOffset());
         openUploads = removeElements(openUploads, segment.toUpload()::equals);
         segments = appendElement(segments, segment);
+        deferredDeletions = removeElements(
+                deferredDeletions,
+                deletion -> deletion.isForFailedPut()
+                        ? deletion.expiryTimeMs() < segment.commitTimeMs()
+                        : deletion.object().equals(segment.toUpload()));
         extendChain(new LogPosition(segment.dataEpoch(), segment.endOffset()));
     }
 
@@ -140,9 +152,10 @@ final class RemoteLogBuilder extends RemoteLogComponents {
     void replaceSegments(RemoteSegment segment, @Nullable PageReference page) {
         Predicate<RemoteSegment> isReplaced =
                 known -> known.startOffset() >= segment.startOffset() && known.endOffset() <= segment.endOffset();
-        segments.stream()
-                .filter(isReplaced)
-                .forEach(known -> deletionSink.accept(new SingleObject(known.toUpload()), Reason.COMPACTED));
+        segments.stream().filter(isReplaced).map(RemoteSegment::toUpload).forEach(object -> {
+            deletionSink.accept(new SingleObject(object), Reason.COMPACTED);
+            queueDeferredDeletions(deletion -> deletion.object().equals(object));
+        });
         segments = removeElements(segments, isReplaced);
         openUploads = removeElements(openUploads, segment.toUpload()::equals);
         if (page == null) {
@@ -220,6 +233,14 @@ final class RemoteLogBuilder extends RemoteLogComponents {
         removeEntriesBelow(Long.MAX_VALUE, Reason.TOPIC_DELETED);
         detachedSegments.forEach(
                 segment -> deletionSink.accept(new SingleObject(segment.toUpload()), Reason.TOPIC_DELETED));
+        queueDeferredDeletions(_ -> true);
+    }
+
+    private void queueDeferredDeletions(Predicate<DeferredDeletion> isDue) {
+        deferredDeletions.stream()
+                .filter(isDue)
+                .forEach(deletion -> deletionSink.accept(new SingleObject(deletion.object()), Reason.DEFERRED));
+        deferredDeletions = removeElements(deferredDeletions, isDue);
     }
 
     /** Removes what lies wholly below {@code offset}. Page entries up to {@code retainedStartOffset} were queued before. */

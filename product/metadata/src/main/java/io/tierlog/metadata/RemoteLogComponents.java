@@ -28,6 +28,7 @@ public class RemoteLogComponents {
     public long lostEndOffset;
     public long lostUploadEndOffset;
     public @Nullable SavedProducers savedProducers;
+    public List<DeferredDeletion> deferredDeletions = List.of();
 
     /** Starts with the components of {@link RemoteLog#EMPTY}. */
     public RemoteLogComponents() {}
@@ -51,6 +52,7 @@ public class RemoteLogComponents {
         lostEndOffset = log.lostEndOffset();
         lostUploadEndOffset = log.lostUploadEndOffset();
         savedProducers = log.savedProducers();
+        deferredDeletions = log.deferredDeletions();
     }
 
     public RemoteLog buildRemoteLog() {
@@ -72,6 +74,7 @@ public class RemoteLogComponents {
                 undeletedEndOffset,
                 lostEndOffset,
                 lostUploadEndOffset,
-                savedProducers);
+                savedProducers,
+                deferredDeletions);
     }
 }

@@ -2,6 +2,7 @@ package io.tierlog.tiering;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tierlog.metadata.DeferredDeletion;
 import io.tierlog.metadata.rpc.ControllerRequest;
 import io.tierlog.objectformat.ObjectKeys;
 import io.tierlog.simulatedio.SimulatedObjectStore;
@@ -208,12 +209,10 @@ class UploadTest {
         byte[] committedBytes = store.getBucket().findObject(key);
         simulation.runFor(Duration.ofMinutes(1));
         assertThat(store.getBucket().findObject(key)).isEqualTo(committedBytes);
-        assertThat(store.getBucket().getKeys())
-                .filteredOn(other -> !other.equals(key))
-                .singleElement()
-                .satisfies(lateKey -> assertThat(
-                                fixture.controller.image.deletionQueue().abortedObjectIds())
-                        .contains(ObjectKeys.parseKey(lateKey).upload().objectId()));
+        assertThat(store.getBucket().getKeys()).containsExactly(key);
+        assertThat(fixture.getRemoteLog(0).deferredDeletions())
+                .extracting(DeferredDeletion::object)
+                .containsExactly(ObjectKeys.parseKey(key).upload());
         fixture.checkHistory(0, 1000);
     }
 

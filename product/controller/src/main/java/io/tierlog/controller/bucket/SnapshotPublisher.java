@@ -292,6 +292,7 @@ final class SnapshotPublisher {
             case MetadataRecord.ProducerIdsAllocated _,
                     MetadataRecord.UploadBegun _,
                     MetadataRecord.UploadAborted _,
+                    MetadataRecord.DeletionsDeferred _,
                     MetadataRecord.SegmentCommitted _,
                     MetadataRecord.PageCommitted _,
                     MetadataRecord.SegmentsReplaced _,

@@ -3,6 +3,7 @@ package io.tierlog.metadata.decision;
 import io.tierlog.common.LogPosition;
 import io.tierlog.common.OffsetRange;
 import io.tierlog.common.PartitionId;
+import io.tierlog.metadata.DeferredDeletion;
 import io.tierlog.metadata.MetadataRecord;
 import io.tierlog.metadata.OpenUpload;
 import io.tierlog.metadata.Partition;
@@ -15,6 +16,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.UUID;
 import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -160,8 +162,24 @@ final class DetachedSegments {
                 .filter(segment -> uploadsToKeep.contains(segment.toUpload()))
                 .toList();
         if (!keptSegments.isEmpty()) {
-            entry.addRecord(new MetadataRecord.SegmentsDetached(partitionId, keptSegments));
+            createDetachRecords(partitionId, getRemoteLog(partitionId), keptSegments)
+                    .forEach(entry::addRecord);
         }
+    }
+
+    /** Detaches {@code segments}. Those that never join the chain, because another copy does, are deleted with their offsets. */
+    static List<MetadataRecord> createDetachRecords(
+            PartitionId partitionId, RemoteLog log, List<RemoteSegment> segments) {
+        Set<UUID> committedIds =
+                log.segments().stream().map(RemoteSegment::segmentId).collect(Collectors.toSet());
+        return List.of(
+                new MetadataRecord.SegmentsDetached(partitionId, segments),
+                new MetadataRecord.DeletionsDeferred(
+                        partitionId,
+                        segments.stream()
+                                .filter(segment -> !committedIds.contains(segment.segmentId()))
+                                .map(DeferredDeletion::fromDetachedSegment)
+                                .toList()));
     }
 
     private RemoteLog getRemoteLog(PartitionId partitionId) {

@@ -304,6 +304,8 @@ public final class EntryBuilder {
             case ControllerRequest.CompleteCompaction complete ->
                 new CompactionDecisions(entry).completeCompaction(complete);
             case ControllerRequest.ReportObjectCheck check -> uploads.recordObjectCheck(check);
+            case ControllerRequest.ReportFailedPut report ->
+                uploads.recordFailedPut(report.partitionId(), report.segment());
             case ControllerRequest.AbortUpload abort -> uploads.abortUpload(abort.partitionId(), abort.objectId());
             case ControllerRequest.CommitSegment commit -> {
                 uploads.commitSegment(commit.partitionId(), commit.segment());

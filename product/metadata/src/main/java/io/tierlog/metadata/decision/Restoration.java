@@ -206,7 +206,7 @@ public final class Restoration {
             return image;
         }
         List<MetadataRecord> records =
-                new ArrayList<>(List.of(new MetadataRecord.SegmentsDetached(partitionId, segments)));
+                new ArrayList<>(DetachedSegments.createDetachRecords(partitionId, partition.remoteLog(), segments));
         for (RemoteSegment segment : segments) {
             if (segment.hasFooter()
                     && isDamaged.test(segment)

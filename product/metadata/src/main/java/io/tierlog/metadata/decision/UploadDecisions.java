@@ -4,6 +4,7 @@ import io.tierlog.common.OffsetRange;
 import io.tierlog.common.PartitionId;
 import io.tierlog.common.RequestException;
 import io.tierlog.metadata.DamagedRanges;
+import io.tierlog.metadata.DeferredDeletion;
 import io.tierlog.metadata.MetadataLimits;
 import io.tierlog.metadata.MetadataRecord;
 import io.tierlog.metadata.OpenUpload;
@@ -14,6 +15,7 @@ import io.tierlog.metadata.RemoteLog;
 import io.tierlog.metadata.RemoteSegment;
 import io.tierlog.metadata.rpc.ControllerRequest;
 import io.tierlog.metadata.rpc.ControllerRequest.AdvanceLogStart;
+import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
 import java.util.stream.Stream;
@@ -25,6 +27,9 @@ import org.jspecify.annotations.Nullable;
  * and twice. An object that is committed or aborted is therefore never opened again.
  */
 final class UploadDecisions {
+    /** How long after its failure a PUT may take effect. The deletion of an aborted upload is repeated for as long. */
+    private static final Duration MAX_PUT_DELAY = Duration.ofHours(6);
+
     private final PendingEntry entry;
 
     UploadDecisions(PendingEntry entry) {
@@ -82,6 +87,28 @@ final class UploadDecisions {
                         .anyMatch(upload -> upload.objectId().equals(objectId))) {
             entry.addRecord(new MetadataRecord.UploadAborted(partitionId, objectId));
         }
+    }
+
+    /** At the limit the report is refused, so that the upload is aborted and repeated under a new key. */
+    void recordFailedPut(PartitionId partitionId, RemoteSegment segment) {
+        long timeMs = entry.getCurrentTimeMs();
+        List<OpenUpload> knownObjects = entry.requirePartition(partitionId).remoteLog().deferredDeletions().stream()
+                .filter(deletion -> deletion.isForFailedPut() && deletion.expiryTimeMs() >= timeMs)
+                .map(DeferredDeletion::object)
+                .toList();
+        if (knownObjects.contains(segment.toUpload())) {
+            return;
+        }
+        if (knownObjects.size() >= MetadataLimits.MAX_FAILED_PUTS_PER_PARTITION) {
+            throw new RequestException(
+                    Errors.POLICY_VIOLATION,
+                    "Partition %s has reached the limit of %d objects with a failed PUT"
+                            .formatted(partitionId, MetadataLimits.MAX_FAILED_PUTS_PER_PARTITION));
+        }
+        entry.addRecord(new MetadataRecord.DeletionsDeferred(
+                partitionId,
+                List.of(new DeferredDeletion(
+                        segment.toUpload(), segment.endOffset(), timeMs + MAX_PUT_DELAY.toMillis()))));
     }
 
     void recordObjectCheck(ControllerRequest.ReportObjectCheck check) {

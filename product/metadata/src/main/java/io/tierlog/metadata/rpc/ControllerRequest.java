@@ -148,6 +148,9 @@ public sealed interface ControllerRequest<R> {
     record ReportObjectCheck(PartitionId partitionId, OffsetRange offsets, boolean damaged)
             implements ControllerRequest<Done> {}
 
+    /** States that a PUT of the object of {@code segment} has failed, and so may still take effect after its deletion. Idempotent. */
+    record ReportFailedPut(PartitionId partitionId, RemoteSegment segment) implements ControllerRequest<Done> {}
+
     /** Aborts an upload if it is still open. */
     record AbortUpload(PartitionId partitionId, UUID objectId) implements ControllerRequest<Done> {}
 

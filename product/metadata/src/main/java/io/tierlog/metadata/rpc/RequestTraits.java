@@ -39,6 +39,7 @@ import io.tierlog.metadata.rpc.ControllerRequest.RegisterTailStream;
 import io.tierlog.metadata.rpc.ControllerRequest.ReleaseReadAhead;
 import io.tierlog.metadata.rpc.ControllerRequest.ReplaceSegments;
 import io.tierlog.metadata.rpc.ControllerRequest.ReportCommittedLogs;
+import io.tierlog.metadata.rpc.ControllerRequest.ReportFailedPut;
 import io.tierlog.metadata.rpc.ControllerRequest.ReportLog;
 import io.tierlog.metadata.rpc.ControllerRequest.ReportObjectCheck;
 import io.tierlog.metadata.rpc.ControllerRequest.ReserveOffsets;
@@ -108,7 +109,7 @@ public record RequestTraits(
             case AlterPartition _, ResignLeadership _, ReleaseReadAhead _, RecordCommittedLogs _, ReportLog _ ->
                 FAILOVER;
 
-            case BeginUpload _, AbortUpload _, CommitSegment _, CommitPage _ -> TIERING;
+            case BeginUpload _, AbortUpload _, ReportFailedPut _, CommitSegment _, CommitPage _ -> TIERING;
             case ExpireSegments _ -> TIERING.withQueuedDeletions();
             case AdvanceLogStart advance ->
                 TIERING.withQueuedDeletions().withResources(new ChangedResource.Partition(advance.partitionId()));

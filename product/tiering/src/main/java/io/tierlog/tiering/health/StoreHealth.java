@@ -82,11 +82,6 @@ public final class StoreHealth {
         return sendCall(writeBreaker, key, call);
     }
 
-    /** Returns whether so many consecutive writes have failed that only probes are sent. */
-    public boolean limitsWrites() {
-        return writeBreaker.isOpen();
-    }
-
     /** A tail object is only counted: it is deleted within minutes, and {@code verify} and a recovery report its damage themselves. */
     public synchronized void recordDamage(String key, long position, Throwable error) {
         damagedResponseCount.increment();

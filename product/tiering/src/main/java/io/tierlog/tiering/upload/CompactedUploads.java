@@ -71,6 +71,7 @@ public final class CompactedUploads {
                         new ControllerRequest.BeginUpload(replica.getPartitionId(), descriptor, replacementCount))
                 .thenCompose(_ -> ObjectTransfer.transferObject(resources, replica, upload, content, Long.MAX_VALUE))
                 .thenCompose(_ -> Futures.completeOn(loop, content.verifyObject()))
+                .thenCompose(upload::reportFailedPut)
                 .thenCompose(entry -> Futures.retryOperation(
                                 loop,
                                 client.createBackoff(),

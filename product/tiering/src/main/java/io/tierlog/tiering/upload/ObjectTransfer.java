@@ -12,7 +12,6 @@ import io.tierlog.tiering.context.TieringInputs;
 import io.tierlog.tiering.limit.BufferPool;
 import io.tierlog.tiering.limit.FairBudget;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -40,7 +39,6 @@ final class ObjectTransfer {
     private final List<CompletableFuture<UploadedPart>> uploadedParts = new ArrayList<>();
     private @Nullable MultipartUpload multipartUpload;
     private boolean creationOutcomeUnknown;
-    private boolean putMayLandLate;
     private int completionAttemptCount;
 
     private ObjectTransfer(
@@ -93,27 +91,10 @@ final class ObjectTransfer {
             uploadPart(multipartUpload, part);
         } else if (content.isComplete()) {
             content.releaseBuffers();
-            finishTransfer(putObject(part.content().nioBuffer()).whenComplete((_, _) -> releasePart(part)));
+            finishTransfer(upload.putObject(part.content().nioBuffer()).whenComplete((_, _) -> releasePart(part)));
         } else {
             createMultipartUpload(part);
         }
-    }
-
-    /**
-     * A PUT that has timed out may land after the object's deletion, which the controller repeats only for aborted keys. So the key is
-     * abandoned, but during an outage only when the store is back. A repair keeps its key.
-     */
-    private CompletableFuture<Void> putObject(ByteBuffer bytes) {
-        return upload.retryStoreCall(store -> store.putObject(upload.getKey(), bytes), error -> {
-                    putMayLandLate = putMayLandLate
-                            || (hasReason(error, Reason.TIMED_OUT)
-                                    && replica.getRemoteLog().openUploads().contains(upload.getDescriptor()));
-                    return !putMayLandLate || upload.isStoreFailing();
-                })
-                .thenCompose(_ -> putMayLandLate
-                        ? CompletableFuture.failedFuture(
-                                new IOException("A PUT has timed out, and may still take effect"))
-                        : CompletableFuture.allOf());
     }
 
     private void createMultipartUpload(Part firstPart) {

@@ -3,6 +3,7 @@ package io.tierlog.tiering.upload;
 import io.tierlog.common.RequestException;
 import io.tierlog.common.io.Futures;
 import io.tierlog.metadata.OpenUpload;
+import io.tierlog.metadata.RemoteSegment;
 import io.tierlog.metadata.rpc.ControllerRequest;
 import io.tierlog.objectformat.ObjectKeys;
 import io.tierlog.objectstore.ObjectStore;
@@ -25,6 +26,7 @@ final class ObjectUpload {
     private final OpenUpload descriptor;
     private final String key;
     private boolean cancelled;
+    private boolean hasFailedPut;
 
     /** Uses the key of {@code descriptor}, which is a committed one only for a repair. */
     ObjectUpload(UploadClient client, TieringInputs replica, OpenUpload descriptor) {
@@ -47,10 +49,6 @@ final class ObjectUpload {
         cancelled = true;
     }
 
-    boolean isStoreFailing() {
-        return client.isStoreFailing();
-    }
-
     boolean isCancelled() {
         return cancelled;
     }
@@ -68,7 +66,18 @@ final class ObjectUpload {
     }
 
     CompletableFuture<Void> putObject(ByteBuffer content) {
-        return retryStoreCall(store -> store.putObject(key, content), _ -> true);
+        return retryStoreCall(store -> store.putObject(key, content), _ -> {
+            hasFailedPut = true;
+            return true;
+        });
+    }
+
+    /** Returns {@code entry}, of the written object, once the metadata log knows of any failed PUT, which may outlast its deletion. */
+    CompletableFuture<RemoteSegment> reportFailedPut(RemoteSegment entry) {
+        return hasFailedPut
+                ? sendRequest(new ControllerRequest.ReportFailedPut(replica.getPartitionId(), entry))
+                        .thenApply(_ -> entry)
+                : CompletableFuture.completedFuture(entry);
     }
 
     /** {@code isRetriable} sees only the failures of calls that were sent; the others are always repeated. */

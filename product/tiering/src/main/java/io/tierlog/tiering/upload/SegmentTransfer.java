@@ -105,7 +105,8 @@ final class SegmentTransfer implements ObjectContent {
                             upload,
                             transfer,
                             SegmentEncoder.computeMaxObjectBytes(batchBytes, openedSource))
-                    .thenApply(_ -> transfer.finishTransfer());
+                    .thenApply(_ -> transfer.finishTransfer())
+                    .thenCompose(upload::reportFailedPut);
         });
     }
 

@@ -60,11 +60,6 @@ public final class UploadClient {
         return health.sendWrite(key, () -> call.apply(store));
     }
 
-    /** Returns whether the circuit breaker passes only probes. */
-    boolean isStoreFailing() {
-        return health.limitsWrites();
-    }
-
     /** Makes one attempt, whose outcome is ignored. */
     void abortMultipartUpload(ObjectStore.MultipartUpload upload) {
         store.abortMultipartUpload(upload);

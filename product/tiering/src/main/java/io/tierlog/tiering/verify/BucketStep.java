@@ -106,6 +106,8 @@ final class BucketStep {
                 || remoteLog.detachedSegments().stream()
                         .map(RemoteSegment::toUpload)
                         .anyMatch(object::equals)
+                || remoteLog.deferredDeletions().stream()
+                        .anyMatch(deletion -> deletion.object().equals(object))
                 || containsSegment(remoteLog.segments(), object)) {
             return CompletableFuture.completedFuture(true);
         }

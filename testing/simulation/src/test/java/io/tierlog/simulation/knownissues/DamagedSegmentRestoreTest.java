@@ -122,7 +122,6 @@ class DamagedSegmentRestoreTest extends KnownIssueFixture {
     }
 
     @Test
-    @ExpectedFailure("The objects that are uploaded again after a restore stay in the bucket at a purge")
     void purgesTheReplacedObjects() {
         writeSegments(KEEP_LOCAL, false);
         String replacedKey = findSegmentKey(2);
@@ -131,13 +130,15 @@ class DamagedSegmentRestoreTest extends KnownIssueFixture {
         recoverPartitions();
         assertHistoryIsIntact();
         String attachedKey = findSegmentKey(0);
+        assertThat(store.getBucket().getKeys()).contains(replacedKey);
 
         sendToController(new ControllerRequest.DeleteTopic(orders.topicId()));
         sendToController(new ControllerRequest.PurgeTopic(orders.topicId()));
         runForSeconds(300);
 
-        assertThat(store.getBucket().getKeys()).doesNotContain(attachedKey);
-        assertPromise(() -> assertThat(store.getBucket().getKeys()).doesNotContain(replacedKey));
+        assertThat(store.getBucket().getKeys())
+                .doesNotContain(attachedKey, replacedKey)
+                .noneMatch(key -> key.contains(orders.topicId().toString()));
     }
 
     /** Returns the keys that the tail objects had before the restore. */

@@ -1,10 +1,8 @@
 package io.tierlog.simulation.scenarios;
 
-import static io.tierlog.simulatedio.ExpectedFailures.assertPromise;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tierlog.metadata.rpc.ControllerRequest;
-import io.tierlog.simulatedio.ExpectedFailure;
 import io.tierlog.simulatedio.StoreCall;
 import io.tierlog.simulatedio.StoreFault;
 import io.tierlog.simulation.fault.DeletionChanges;
@@ -24,14 +22,13 @@ class LatePutScenariosTest extends SimulatedScenarioFixture {
         assertDeleted(key);
     }
 
-    @RepeatedTest(1)
-    @ExpectedFailure("A PUT that the store applies long after an error response puts a purged segment back")
+    @RepeatedTest(3)
     void deletesAPurgedSegmentThatAFailedPutHasRestored() {
         String key = purgeAfterAFailedPut(StoreFault.UNAVAILABLE);
         store.getBucket().putObject(key, new byte[1]);
         simulation.runFor(Duration.ofMinutes(5));
 
-        assertPromise(() -> assertDeleted(key));
+        assertDeleted(key);
     }
 
     /** Returns the key of the PUT with {@code fault}, once the bucket lacks it after a purge. */
