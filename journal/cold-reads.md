@@ -51,3 +51,27 @@ machine. One of its clients reconnects for each fetch, and then waited behind th
 the client's next connection. The scenario took 32 s in one run, and the leader read 0.48 GB from the cache instead of 1.45 GB.
 
 The replay rate was [measured later](bursts-and-overload.md#replay-against-010).
+
+## A lagging partition beside live ones
+
+**Problem.** A consumer that lagged in one partition and was live in 1,000 others caught up at 2 MB/s. Each cold partition got an equal share of the response, so that all of them advance,
+but the divisor was the number of all changed partitions. Live partitions with a few bytes each reduced the share to its minimum of 64 KiB per round trip.
+
+**Options.** Dividing by the cold partitions of the previous round gave 33 MB/s in one run on six CPUs. It was not taken, because a client without fetch sessions starts every fetch without a
+previous round. Counting them in a pass before the round would examine every live partition twice. Instead a round only collects its cold reads, and starts them when it has counted them (`ColdReadRound`).
+
+**Measurements.** MB/s of the lagging partition, for a stock Java consumer with a round trip of 20 ms, over 4 s. Three brokers, three controllers, a 30 ms store and the clients shared four CPUs of a machine
+whose load average reached 110. Three alternating runs each; "before" is 0.2.0.
+
+| Source | Live partitions | Before | After |
+|---|---|---|---|
+| Disk | 0 | 28, 33, 35 | 28, 34, 32 |
+| Disk | 200 | 10.7, 10.9, 11.0 | 26, 31, 33 |
+| Disk | 1,000 | 2.0, 1.7, 3.9 | 19, 23, 21 |
+| Store | 0 | 29, 34, 33 | 30, 37, 34 |
+| Store | 200 | 11.3, 12.3, 10.9 | 29, 29, 31 |
+| Store | 1,000 | 4.7, 2.2, 2.3 | 22, 20, 23 |
+| Memory, which the change does not affect | 1,000 | 14, 22, 7 | 10, 19, 20 |
+
+The target was 17 MB/s, the ingest of the busiest partition in [full-scale.md](full-scale.md). Every cold read now meets it; one of the three runs from memory missed it. The limit is 52 MB/s: the consumer's
+1 MiB for each partition in each round trip. The rest of that distance was not analyzed.
