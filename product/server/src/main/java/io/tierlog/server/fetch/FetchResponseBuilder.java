@@ -8,6 +8,7 @@ import io.tierlog.metadata.BrokerRegistration;
 import io.tierlog.metadata.MetadataImage;
 import io.tierlog.server.api.LeaderHint;
 import io.tierlog.server.network.BufferRecords;
+import io.tierlog.server.workaround.AbortedTransactionOrder;
 import java.util.HashMap;
 import java.util.Map;
 import org.apache.kafka.common.Uuid;

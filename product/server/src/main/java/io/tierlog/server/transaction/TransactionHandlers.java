@@ -12,6 +12,7 @@ import io.tierlog.server.api.Failures;
 import io.tierlog.server.api.ImageQueries;
 import io.tierlog.server.api.RequestContext;
 import io.tierlog.server.api.ShardMetadata;
+import io.tierlog.server.workaround.OffsetsWatchdog;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

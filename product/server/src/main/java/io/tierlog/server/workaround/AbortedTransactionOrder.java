@@ -1,4 +1,4 @@
-package io.tierlog.server.fetch;
+package io.tierlog.server.workaround;
 
 import io.netty.buffer.ByteBuf;
 import io.tierlog.common.format.RecordBatches;
@@ -11,11 +11,12 @@ import java.util.Set;
 import java.util.TreeSet;
 
 /** KafkaJS considers only the next listed aborted transaction at each record, so the order of the list decides what it filters. */
-final class AbortedTransactionOrder {
+public final class AbortedTransactionOrder {
     private AbortedTransactionOrder() {}
 
     /** Returns the {@code transactions} that have a record or their marker in {@code batches}, in the order of the first of those. */
-    static Collection<AbortedTransaction> sortByFirstBatch(List<AbortedTransaction> transactions, ByteBuf batches) {
+    public static Collection<AbortedTransaction> sortByFirstBatch(
+            List<AbortedTransaction> transactions, ByteBuf batches) {
         if (transactions.isEmpty()) {
             return transactions;
         }

@@ -1,4 +1,4 @@
-package io.tierlog.server.transaction;
+package io.tierlog.server.workaround;
 
 import io.tierlog.common.io.Timer;
 import io.tierlog.server.api.RequestContext;
@@ -10,10 +10,10 @@ import java.time.Duration;
  * group coordinator has left the metadata, librdkafka looks for another only when one of its connections changes its state.
  * AddPartitionsToTxn does not count: librdkafka sends it in the background, also while it waits.
  */
-record OffsetsWatchdog(Timer timer) implements ClientConnection.ShardState {
+public record OffsetsWatchdog(Timer timer) implements ClientConnection.ShardState {
     private static final Duration TIMEOUT = Duration.ofSeconds(5);
 
-    static void startTimer(RequestContext context) {
+    public static void startTimer(RequestContext context) {
         ClientConnection connection = context.connection();
         cancelTimer(context);
         if (connection.getSession().isLibrdkafka() && !connection.isClosed() && connection.getShardState() == null) {
@@ -21,7 +21,7 @@ record OffsetsWatchdog(Timer timer) implements ClientConnection.ShardState {
         }
     }
 
-    static void cancelTimer(RequestContext context) {
+    public static void cancelTimer(RequestContext context) {
         if (context.connection().getShardState() instanceof OffsetsWatchdog) {
             context.connection().replaceShardState(null);
         }

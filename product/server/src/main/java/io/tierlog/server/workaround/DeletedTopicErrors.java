@@ -1,4 +1,4 @@
-package io.tierlog.server.group;
+package io.tierlog.server.workaround;
 
 import io.tierlog.metadata.MetadataImage;
 import io.tierlog.server.api.RequestContext;
@@ -9,14 +9,14 @@ import org.apache.kafka.common.protocol.Errors;
  * Lets librdkafka start the other partitions of an assignment with a deleted topic. After UNSTABLE_OFFSET_COMMIT for one partition,
  * it repeats the whole OffsetFetch. After STALE_MEMBER_EPOCH for one partition, it repeats only that one, but without a backoff.
  */
-final class DeletedTopicErrors {
+public final class DeletedTopicErrors {
     /** librdkafka 2.4 added this version together with its handling of STALE_MEMBER_EPOCH. */
     private static final int FIRST_PARTIAL_RETRY_VERSION = 9;
 
     private DeletedTopicErrors() {}
 
     /** Changes {@code group} only if it has a partition without an error, so the repeated request gets the error with a backoff. */
-    static OffsetFetchResponseGroup allowPartialRetry(
+    public static OffsetFetchResponseGroup allowPartialRetry(
             RequestContext context, MetadataImage image, OffsetFetchResponseGroup group) {
         // A request that a reader has forwarded has no client connection, so its client software is unknown.
         if (context.clientConnection() != null
