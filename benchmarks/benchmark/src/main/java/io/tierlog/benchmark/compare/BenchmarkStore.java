@@ -83,6 +83,14 @@ record BenchmarkStore(URI endpoint, List<ProcessHandle> processes) {
         }
     }
 
+    long[] getPutDurationCounts() {
+        try {
+            return new FaultProxyClient(endpoint).getPutDurationCounts();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
     ProxyStatistics.Traffic getTraffic() {
         try {
             return new FaultProxyClient(endpoint).getTraffic();

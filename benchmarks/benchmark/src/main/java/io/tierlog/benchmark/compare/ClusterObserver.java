@@ -72,7 +72,7 @@ final class ClusterObserver implements StepObserver, AutoCloseable {
         // Broker 1 runs whenever its metadata is read.
         leaders = createLeaderMonitor(1);
         storeConfig = config.store;
-        stages = new StageMonitor(cluster.listMetricsEndpoints());
+        stages = new StageMonitor(cluster.listMetricsEndpoints(), store);
         // The first scrape loads classes in each broker, which must not fall into a measurement.
         stages.beginMeasurement();
     }

@@ -29,14 +29,18 @@ final class StageMonitor {
             "^tierlog_(\\w+)_seconds_bucket\\{(?:\\w+=\"(\\w+)\",)?le=\"[^\"]+\"} (\\d+)$", Pattern.MULTILINE);
 
     private final List<URI> endpoints;
+    private final BenchmarkStore store;
     private final Map<URI, Map<String, long[]>> initialCounts = new HashMap<>();
+    private Map<String, long[]> initialStoreCounts = Map.of();
 
     /** {@code endpoints} are the brokers' {@code /metrics} URLs. */
-    StageMonitor(List<URI> endpoints) {
+    StageMonitor(List<URI> endpoints, BenchmarkStore store) {
+        this.store = store;
         this.endpoints = endpoints;
     }
 
     void beginMeasurement() {
+        initialStoreCounts = fetchStoreCounts();
         endpoints.forEach(endpoint -> initialCounts.put(endpoint, fetchBucketCounts(endpoint)));
     }
 
@@ -45,7 +49,12 @@ final class StageMonitor {
         for (URI endpoint : endpoints) {
             addGrowth(totalCounts, initialCounts.getOrDefault(endpoint, Map.of()), fetchBucketCounts(endpoint));
         }
+        addGrowth(totalCounts, initialStoreCounts, fetchStoreCounts());
         return computePercentiles(totalCounts);
+    }
+
+    private Map<String, long[]> fetchStoreCounts() {
+        return Map.of("minio_put", store.getPutDurationCounts());
     }
 
     /** Adds {@code after - before} to {@code totalCounts}, or {@code after} if a restart has reset the counts. */

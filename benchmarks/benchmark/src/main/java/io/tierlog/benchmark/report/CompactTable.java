@@ -10,7 +10,8 @@ import java.util.stream.Stream;
 
 /** Formats runs with one line of about 110 characters per step, for output that has a size limit. */
 public final class CompactTable {
-    private static final List<String> STAGES = List.of("append", "replication", "put_wait", "put", "pacing");
+    private static final List<String> STAGES =
+            List.of("append", "replication", "put_wait", "put", "pacing", "minio_put");
     private static final List<String> METRICS = List.of("broker cores", "tail PUT/s", "tail MB/s", "steal cores");
 
     private CompactTable() {}

@@ -60,7 +60,7 @@ class ReportTest {
                 .containsPattern("a,fixed,60000\nput +31/62\n")
                 .containsPattern("ack p99 +100\n");
         assertThat(CompactTable.formatRuns(runs))
-                .endsWith("# a fleet\nfixed 60 PASS 5.0/5.0 100/100 | - 150 - - 0.0 | - - - 31/62 -\n");
+                .endsWith("# a fleet\nfixed 60 PASS 5.0/5.0 100/100 | - 150 - - 0.0 | - - - 31/62 - -\n");
     }
 
     @Test

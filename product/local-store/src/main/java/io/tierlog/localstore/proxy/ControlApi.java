@@ -27,6 +27,10 @@ final class ControlApi {
                 }
                 case "POST held-requests" -> createResponse(HttpResponseStatus.OK, proxy.deliverHeldRequests());
                 case "GET statistics" -> createResponse(HttpResponseStatus.OK, proxy.getStatistics());
+                case "GET put-durations" ->
+                    createResponse(
+                            HttpResponseStatus.OK,
+                            proxy.getTrafficCounter().getPutDurations().getBucketCounts());
                 case "GET traffic" ->
                     createResponse(
                             HttpResponseStatus.OK, proxy.getTrafficCounter().getTotalTraffic());

@@ -44,6 +44,11 @@ public final class FaultProxyClient implements FaultControl {
         return ControlApi.JSON.readValue(sendRequest("GET", "traffic/" + prefix, ""), ProxyStatistics.Traffic.class);
     }
 
+    /** Returns the {@link io.tierlog.common.Histogram} bucket counts of the time that PUTs took beyond their injected latency. */
+    public long[] getPutDurationCounts() throws IOException {
+        return ControlApi.JSON.readValue(sendRequest("GET", "put-durations", ""), long[].class);
+    }
+
     private String sendRequest(String method, String resource, String body) throws IOException {
         URI uri = endpoint.resolve(ControlApi.PATH_PREFIX + resource);
         HttpRequest request = HttpRequest.newBuilder(uri)

@@ -6,6 +6,7 @@ import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponse;
 import io.netty.handler.codec.http.HttpResponseStatus;
@@ -140,12 +141,16 @@ final class ProxySession implements Closeable {
 
     private boolean forwardRequest(HttpRequest request, @Nullable Fault fault)
             throws IOException, InterruptedException {
+        long startNanos = System.nanoTime();
         if (backend == null) {
             backend = proxy.connectToBackend();
         }
         backend.writeObject(request);
         relayRequestBody(backend);
         HttpResponse response = readResponseHeader(backend);
+        if (request.method().equals(HttpMethod.PUT)) {
+            counter.getPutDurations().recordDuration(System.nanoTime() - startNanos);
+        }
         if (fault == Fault.LOSE_RESPONSE) {
             // The body, not the status line, marks the end of CompleteMultipartUpload.
             HttpContent fragment;

@@ -1,5 +1,7 @@
 package io.tierlog.localstore.proxy;
 
+import io.tierlog.common.Histogram;
+import io.tierlog.common.Metrics;
 import io.tierlog.localstore.proxy.ProxyStatistics.Traffic;
 import java.util.EnumMap;
 import java.util.HashMap;
@@ -13,6 +15,7 @@ final class TrafficCounter {
     private final Map<String, Traffic> trafficByPath = new HashMap<>();
     private final Map<String, Traffic> trafficByPrefix = new HashMap<>();
     private final Map<Fault, Long> faultCounts = new EnumMap<>(Fault.class);
+    private final Histogram putDurations = new Metrics().createHistogram("put_seconds", "Forwarding of a PUT");
     private Traffic total = Traffic.NONE;
 
     void countRequest(String path, String method) {
@@ -21,6 +24,11 @@ final class TrafficCounter {
 
     void countBytes(String path, long uploadedBytes, long downloadedBytes) {
         addTraffic(path, new Traffic(0, 0, 0, uploadedBytes, downloadedBytes));
+    }
+
+    /** Returns the times from the end of a PUT's injected latency until the back end's response. */
+    Histogram getPutDurations() {
+        return putDurations;
     }
 
     synchronized void countFault(Fault fault) {
