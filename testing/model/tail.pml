@@ -1,6 +1,7 @@
 /*
  * The tail objects of one partition with remote.ack.enable. Two successive leaders each write one stream, and a replaced
  * leader keeps writing and acknowledging. Then every disk is lost or rolled back. A set of records is a bit mask.
+ * Each stream has one unconfirmed key here; stream.pml checks a window of keys.
  */
 #define STREAM_COUNT 2
 #define KEY_COUNT (MAX_RECORDS + 1)
@@ -109,11 +110,6 @@ active [STREAM_COUNT] proctype Leader() {
        lateRecords = ATTEMPT_RECORDS(own);
 #ifdef WITHOUT_SAME_BYTES
        attemptEndOffset[own] = 0;
-#endif
-#ifdef WITHOUT_SINGLE_KEY
-       storedEndOffset[own] = attemptEndOffset[own];
-       attemptEndOffset[own] = 0;
-       nextKey[own]++;
 #endif
      }
   /* A key that is taken by anything but a seal has an earlier attempt. A leader that meets a seal never continues the stream. */

@@ -93,8 +93,14 @@ public final class Broker {
                 this::queryLog,
                 this::distributeAssignments);
         this.bucket = new IdentifiedBucket(objectStore, environment.fatalErrorHandler());
-        this.tiering =
-                new BrokerTiering(config.brokerId(), environment, config.tiering(), bucket, metadataClient, storage);
+        this.tiering = new BrokerTiering(
+                config.brokerId(),
+                environment,
+                config.tiering(),
+                config.tailMaxPutsPerSecond(),
+                bucket,
+                metadataClient,
+                storage);
         this.comparisonWorker = environment.threads().createWorker("retry-comparison", 1, Threads.Priority.BACKGROUND);
         this.diskReader = environment.threads().createWorker("catch-up", 2, Threads.Priority.BACKGROUND);
         this.retainedCopies = tiering.getRetainedCopies();

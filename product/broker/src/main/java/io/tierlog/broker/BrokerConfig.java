@@ -31,7 +31,7 @@ public record BrokerConfig(
         int shardCount,
         StorageConfig storage,
         TieringConfig tiering,
-
+        int tailMaxPutsPerSecond,
         long fetchBufferBytes,
         long heapBytes) {
 
@@ -59,7 +59,7 @@ public record BrokerConfig(
                         budget,
                         new ScrubConfig(
                                 node.scrub().bytesPerSecond(), node.scrub().interval())),
-
+                node.tailMaxPutsPerSecond(),
                 // The listener has the remaining quarter, for the encoded fields of unwritten responses.
                 budget.direct().fetchBytes() * 3 / 4,
                 budget.heap().getTotalBytes());

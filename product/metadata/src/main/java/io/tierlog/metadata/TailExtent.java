@@ -46,6 +46,18 @@ public record TailExtent(PartitionId partitionId, long startOffset, LogPosition 
                 .isEmpty();
     }
 
+    /** Merges this extent into the last of {@code extents}, which are of its partition, if it starts inside that one or at its end. */
+    public boolean tryExtendLast(List<TailExtent> extents) {
+        TailExtent last = extents.isEmpty() ? null : extents.getLast();
+        if (last == null || startOffset < last.startOffset || startOffset > last.end.endOffset()) {
+            return false;
+        }
+        if (end.compareTo(last.end) > 0) {
+            extents.set(extents.size() - 1, new TailExtent(partitionId, last.startOffset, end));
+        }
+        return true;
+    }
+
     private boolean overlaps(OffsetRange range) {
         return range.startOffset() < end.endOffset() && startOffset < range.endOffset();
     }

@@ -6,18 +6,20 @@ import io.tierlog.common.format.AddedField;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The tail objects that one broker process writes under sequential keys, from sequence 0 on.
  *
  * @param trimSequence the objects below it are redundant, and are deleted
  * @param trimIndex the index of the entry that set {@code trimSequence}
- * @param endSequence the sequence of the seal, or {@link #UNSEALED}
+ * @param endSequence the sequence of the first seal above the objects, or {@link #UNSEALED}
  * @param extents the records of a sealed stream that were not redundant when its last object was written, by partition
  * @param statusTimeMs the cluster time of the last change of {@code status}, or of the last progress towards the seal
  * @param requiresSeal a topic has switched {@code remote.ack.enable} off while the stream was unsealed, so the stream may have
  *     the only copy of records that were acknowledged with it
  * @param lacksLastObject the object before the seal is missing, so {@code extents} omit its records
+ * @param keySlot the part of the keys that precedes {@code streamId}, or null for a stream of feature level 2 or 3, whose keys have none
  */
 public record TailStream(
         long streamId,
@@ -30,7 +32,11 @@ public record TailStream(
         long endSequence,
         List<TailExtent> extents,
         @AddedField boolean requiresSeal,
-        @AddedField boolean lacksLastObject) {
+        @AddedField boolean lacksLastObject,
+        @AddedField @Nullable Integer keySlot) {
+    /** S3 limits the request rate of each key prefix, and one slot is one prefix. */
+    public static final int KEY_SLOT_COUNT = 16;
+
     public static final long UNSEALED = Long.MAX_VALUE;
 
     /** The states of a stream, in the order in which it passes them; it may skip {@link #RETIRED}. */
@@ -80,7 +86,8 @@ public record TailStream(
                 endSequence,
                 extents,
                 requiresSeal,
-                lacksLastObject);
+                lacksLastObject,
+                keySlot);
     }
 
     public TailStream withRequiredSeal() {
@@ -95,7 +102,8 @@ public record TailStream(
                 endSequence,
                 extents,
                 true,
-                lacksLastObject);
+                lacksLastObject,
+                keySlot);
     }
 
     public TailStream withSeal(
@@ -111,7 +119,8 @@ public record TailStream(
                 sequence,
                 sealedExtents,
                 false,
-                isLastObjectMissing);
+                isLastObjectMissing,
+                keySlot);
     }
 
     TailStream withTrim(long sequence, long index) {
@@ -126,6 +135,7 @@ public record TailStream(
                 endSequence,
                 sequence == endSequence ? List.of() : extents,
                 requiresSeal,
-                lacksLastObject);
+                lacksLastObject,
+                keySlot);
     }
 }

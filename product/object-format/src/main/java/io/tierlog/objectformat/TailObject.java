@@ -22,11 +22,12 @@ import java.util.zip.CRC32C;
  * The index at the start of a tail object. The sections follow it without padding, in the order of {@code sections}.
  *
  * @param streamExtents the records in this and all earlier objects of the stream, except those that were known to be redundant.
- *     The last object therefore describes the whole stream
+ *     The last object therefore describes the whole stream, unless an earlier PUT never arrived
  */
-public record TailObject(List<TailExtent> streamExtents, List<TailSection> sections) {
-    private static final BlobFormat FORMAT = new BlobFormat("Tail object", 0x544C544F, 1);
+public record TailObject(TailPosition position, List<TailExtent> streamExtents, List<TailSection> sections) {
+    private static final BlobFormat FORMAT = new BlobFormat("Tail object", 0x544C544F, 2);
     private static final int PAYLOAD_LENGTH_INDEX = 2 * Integer.BYTES;
+    private static final int HEADER_BYTES = 4 * Long.BYTES + 2 * Integer.BYTES;
     private static final int EXTENT_BYTES = 40;
     private static final int SECTION_BYTES = EXTENT_BYTES + 4 * Integer.BYTES;
 
@@ -35,9 +36,18 @@ public record TailObject(List<TailExtent> streamExtents, List<TailSection> secti
 
     /** Returns a new buffer with the object. The {@code blocks} of each partition are in offset order. */
     public static ByteBuf encodeObject(
-            ByteBufAllocator allocator, TailKey key, List<TailExtent> streamExtents, List<TailBlock> blocks) {
+            ByteBufAllocator allocator,
+            long streamId,
+            TailPosition position,
+            List<TailExtent> streamExtents,
+            List<TailBlock> blocks) {
         List<List<TailBlock>> sections = groupSections(blocks);
-        ByteBuf payload = Unpooled.buffer().writeLong(key.streamId()).writeLong(key.sequence());
+        ByteBuf payload = Unpooled.buffer(
+                        HEADER_BYTES + EXTENT_BYTES * streamExtents.size() + SECTION_BYTES * sections.size())
+                .writeLong(streamId)
+                .writeLong(position.sequence())
+                .writeLong(position.firstSequence())
+                .writeLong(position.confirmedSequence());
         payload.writeInt(streamExtents.size());
         streamExtents.forEach(extent -> writeExtent(payload, extent));
         payload.writeInt(sections.size());
@@ -83,37 +93,49 @@ public record TailObject(List<TailExtent> streamExtents, List<TailSection> secti
     /** Verifies the index in {@code prefix}, the first bytes of an object of {@code objectBytes}. */
     public static TailObject decodeIndex(ByteBuf prefix, String key, long objectBytes) throws IOException {
         int indexBytes = readIndexSize(prefix, key, prefix.readableBytes());
-        return Decoder.decodeBlob(
-                FORMAT, ByteBufUtil.getBytes(prefix, prefix.readerIndex(), indexBytes), key, input -> {
-                    String source = "Tail object " + key;
-                    TailKey expectedKey = Objects.requireNonNull(TailKey.parseKey(key), key);
-                    Fields.checkEqual(source, "streamId", input.readLong(), expectedKey.streamId());
-                    Fields.checkEqual(source, "sequence", input.readLong(), expectedKey.sequence());
-                    List<TailExtent> extents = new ArrayList<>();
-                    for (int count = Decoder.readCount(input, "extentCount", EXTENT_BYTES); count > 0; count--) {
-                        extents.add(readExtent(input));
-                    }
-                    List<TailSection> sections = new ArrayList<>();
-                    long position = indexBytes;
-                    for (int count = Decoder.readCount(input, "sectionCount", SECTION_BYTES); count > 0; count--) {
-                        TailSection section = new TailSection(
-                                key,
-                                readExtent(input),
-                                input.readInt(),
-                                position,
-                                input.readInt(),
-                                input.readInt(),
-                                input.readInt());
-                        if (section.storedBytes() < 1 || section.sizeBytes() > TailSection.MAX_SIZE_BYTES) {
-                            throw new CorruptDataException(
-                                    "%s has a section with invalid sizes: %s".formatted(source, section));
-                        }
-                        sections.add(section);
-                        position += section.storedBytes();
-                    }
-                    Fields.checkEqual(source, "sizeBytes", objectBytes, position);
-                    return new TailObject(extents, sections);
-                });
+        BlobFormat.Blob blob = FORMAT.decode(ByteBufUtil.getBytes(prefix, prefix.readerIndex(), indexBytes), key);
+        return Decoder.decodeAll(FORMAT.name(), Unpooled.wrappedBuffer(blob.payload()), input -> {
+            String source = "Tail object " + key;
+            TailKey expectedKey = Objects.requireNonNull(TailKey.parseKey(key), key);
+            Fields.checkEqual(source, "streamId", input.readLong(), expectedKey.streamId());
+            Fields.checkEqual(source, "sequence", input.readLong(), expectedKey.sequence());
+            TailPosition streamPosition = blob.version() == 1
+                    ? TailPosition.createUnpipelined(expectedKey.sequence())
+                    : readPosition(input, expectedKey.sequence(), source);
+            List<TailExtent> extents = new ArrayList<>();
+            for (int count = Decoder.readCount(input, "extentCount", EXTENT_BYTES); count > 0; count--) {
+                extents.add(readExtent(input));
+            }
+            List<TailSection> sections = new ArrayList<>();
+            long position = indexBytes;
+            for (int count = Decoder.readCount(input, "sectionCount", SECTION_BYTES); count > 0; count--) {
+                TailSection section = new TailSection(
+                        key,
+                        readExtent(input),
+                        input.readInt(),
+                        position,
+                        input.readInt(),
+                        input.readInt(),
+                        input.readInt());
+                if (section.storedBytes() < 1 || section.sizeBytes() > TailSection.MAX_SIZE_BYTES) {
+                    throw new CorruptDataException(
+                            "%s has a section with invalid sizes: %s".formatted(source, section));
+                }
+                sections.add(section);
+                position += section.storedBytes();
+            }
+            Fields.checkEqual(source, "sizeBytes", objectBytes, position);
+            return new TailObject(streamPosition, extents, sections);
+        });
+    }
+
+    private static TailPosition readPosition(ByteBuf input, long sequence, String source) throws CorruptDataException {
+        long firstSequence = input.readLong();
+        TailPosition position = new TailPosition(input.readLong(), firstSequence, sequence);
+        if (!position.isValid()) {
+            throw new CorruptDataException("%s has the invalid position %s".formatted(source, position));
+        }
+        return position;
     }
 
     private static int readIndexSize(ByteBuf prefix, String key, long maxBytes) throws CorruptDataException {

@@ -42,6 +42,7 @@ public final class BrokerTiering {
             int brokerId,
             NodeEnvironment environment,
             TieringConfig config,
+            int tailMaxPutsPerSecond,
             ObjectStore store,
             ControllerClient controller,
             LocalStorage storage) {
@@ -86,7 +87,8 @@ public final class BrokerTiering {
                 controller,
                 codec,
                 config.chunkBytes(),
-                config.uploads().getTailObjectBytes());
+                config.uploads().getTailObjectBytes(),
+                tailMaxPutsPerSecond);
         this.tailReplayer = new TailReplayer(
                 brokerId,
                 loop,

@@ -46,7 +46,7 @@ class ObsoleteDamageTest {
     void listsNoTailObjectAsDamaged() {
         StoreHealth health =
                 new StoreHealth(new Simulation(1).createNode("broker").start().clock(), new Metrics());
-        String key = new TailKey(new UUID(1, 1), 1, 0).formatKey();
+        String key = new TailKey(new UUID(1, 1), 1, 1, 0).formatKey();
 
         health.recordDamage(key, 0, new IOException("The object does not exist"));
         health.recordDamage(key, 0, new IOException("The object does not exist"));

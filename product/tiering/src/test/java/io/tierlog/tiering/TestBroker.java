@@ -105,7 +105,7 @@ final class TestBroker {
             throw new UncheckedIOException(e);
         }
         tiering = new BrokerTiering(
-                0, environment, config, fixture.store.createClient(node), fixture.controller, storage);
+                0, environment, config, 50, fixture.store.createClient(node), fixture.controller, storage);
         shard = tiering.createShardTiering(loop);
         imageListener = image -> shardLoop.execute(() -> applyImage(image));
         fixture.controller.imageListeners.add(imageListener);

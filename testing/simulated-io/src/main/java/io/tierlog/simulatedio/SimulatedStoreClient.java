@@ -204,8 +204,8 @@ final class SimulatedStoreClient implements ObjectStore {
             }
             case NOT_FOUND ->
                 scheduleResponse(simulation.getNowNanos(), createFailure(Reason.NOT_FOUND, fault, call), result);
-            case NONE, LOSE_RESPONSE, CORRUPT_RESPONSE, TRUNCATE_RESPONSE ->
-                simulation.scheduleAt(store.reserveTransfer(call) + store.latency.drawNanos(store.random), null, () -> {
+            case NONE, DELAY, LOSE_RESPONSE, CORRUPT_RESPONSE, TRUNCATE_RESPONSE ->
+                simulation.scheduleAt(store.reserveTransfer(call) + drawRequestNanos(fault), null, () -> {
                     Response<T> response = applyRequest(request, fault);
                     scheduleResponse(
                             simulation.getNowNanos(),
@@ -215,6 +215,11 @@ final class SimulatedStoreClient implements ObjectStore {
                             result);
                 });
         }
+    }
+
+    private long drawRequestNanos(StoreFault fault) {
+        return store.latency.drawNanos(store.random)
+                + (fault == StoreFault.DELAY ? store.random.nextLong(1_000_000_000L) : 0);
     }
 
     private <T> long scheduleResponse(long sendNanos, Response<T> response, CompletableFuture<T> result) {

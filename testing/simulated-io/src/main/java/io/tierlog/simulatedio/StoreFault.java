@@ -13,6 +13,8 @@ public enum StoreFault {
     HANG,
     /** Times out, and takes effect some time after that. */
     APPLY_LATE,
+    /** Succeeds up to one second late, so that later calls overtake it. */
+    DELAY,
     /** Takes effect, and then fails. */
     LOSE_RESPONSE,
     /** A GET succeeds with one wrong byte. Other calls are not affected. */

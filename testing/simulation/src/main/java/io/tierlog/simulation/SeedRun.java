@@ -45,6 +45,10 @@ public final class SeedRun {
         this.cluster = new SimulatedCluster(seed, seed % 3 == 0 || incident == Incident.ISOLATED_REPLICAS ? 5 : 3);
         // Only followers in the leader's rack get the blocks of small writes.
         cluster.getBrokers().forEach(broker -> broker.setRackCount(seed % 7 < 3 ? 1 : 3));
+        if (seed % 11 < 6) {
+            // The default leaves room for only a few tail objects in flight.
+            cluster.getBrokers().forEach(broker -> broker.setUploadMemoryBytes(512 << 10));
+        }
         this.simulation = cluster.getSimulation();
         this.random = simulation.getRandom();
         this.checker = new InvariantChecker(cluster);

@@ -42,6 +42,7 @@ public record NodeConfig(
         Store store,
         long localCapacityBytes,
         Scrub scrub,
+        int tailMaxPutsPerSecond,
         int shardCount,
         Duration producerIdExpiration,
         Duration deletionDelay,
@@ -164,6 +165,7 @@ public record NodeConfig(
                 new Scrub(
                         Settings.SCRUB_BYTES_PER_SECOND.findValue(values).orElse(64L << 20),
                         Settings.SCRUB_INTERVAL.findValue(values).orElse(Duration.ofDays(7))),
+                Settings.TAIL_MAX_PUTS_PER_SECOND.findValue(values).orElse(50),
                 Settings.SHARD_COUNT.findValue(values).orElseGet(NodeConfig::computeDefaultShardCount),
                 Settings.PRODUCER_ID_EXPIRATION.findValue(values).orElse(Duration.ofDays(7)),
                 Settings.DELETION_DELAY.findValue(values).orElse(Duration.ofHours(24)),
@@ -224,6 +226,7 @@ public record NodeConfig(
                 store,
                 localCapacityBytes,
                 scrub,
+                tailMaxPutsPerSecond,
                 newShardCount,
                 producerIdExpiration,
                 deletionDelay,

@@ -59,6 +59,8 @@ final class Settings {
             new Setting<>("default.remote.ack.enable", Settings::parseBoolean);
     static final Setting<Long> SCRUB_BYTES_PER_SECOND = new Setting<>(
             "scrub.bytes.per.second", value -> value.equals("0") ? 0 : parsePositiveNumber(value, Long.MAX_VALUE));
+    static final Setting<Integer> TAIL_MAX_PUTS_PER_SECOND =
+            new Setting<>("tail.max.puts.per.second", value -> (int) parsePositiveNumber(value, 1_000));
     static final Setting<Duration> SCRUB_INTERVAL = new Setting<>(
             "scrub.interval.ms",
             value -> Duration.ofMillis(
@@ -104,6 +106,7 @@ final class Settings {
             LOCAL_CAPACITY_BYTES,
             SCRUB_BYTES_PER_SECOND,
             SCRUB_INTERVAL,
+            TAIL_MAX_PUTS_PER_SECOND,
             SHARD_COUNT,
             PRODUCER_ID_EXPIRATION,
             DELETION_DELAY,

@@ -107,8 +107,7 @@ final class TailDeletionJob {
         long timeMs = image.clusterTimeMs();
         CompletableFuture<Void> result = new CompletableFuture<>();
         loop.handleCompletion(
-                deleteObjects(
-                        TailKey.formatStreamPrefix(image.clusterId(), stream.streamId()), null, stream.trimSequence()),
+                deleteObjects(TailKey.formatStreamPrefix(image.clusterId(), stream), null, stream.trimSequence()),
                 _ -> {
                     Sweeps sweeps = sweepsByStreamId.get(stream.streamId());
                     long firstTimeMs = sweeps != null && sweeps.trimSequence() == stream.trimSequence()

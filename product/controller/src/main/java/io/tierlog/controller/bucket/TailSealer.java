@@ -7,18 +7,13 @@ import io.tierlog.common.io.EventLoop;
 import io.tierlog.common.io.Futures;
 import io.tierlog.metadata.TailExtent;
 import io.tierlog.metadata.TailStream;
-import io.tierlog.objectformat.TailKey;
-import io.tierlog.objectformat.TailObject;
+import io.tierlog.objectformat.TailPosition;
 import io.tierlog.objectstore.ObjectStore;
-import io.tierlog.objectstore.ObjectStoreException;
-import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -26,7 +21,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Seals the abandoned streams of tail objects: it writes an empty object at the first absent key, so that no PUT can extend the
+ * Seals the abandoned streams of tail objects: it repeats a {@link SealAttempt} until no PUT can change the
  * stream, and records what the stream holds. Owned by the loop of one leadership.
  */
 final class TailSealer {
@@ -35,19 +30,93 @@ final class TailSealer {
     /** A request fails after this many failed attempts to seal a stream; the sealing goes on. */
     private static final int MAX_AWAITED_FAILURE_COUNT = 4;
 
+    /** Bounds the distance of the extra seal, which doubles with each attempt that a running writer has outrun. */
+    private static final long MAX_EXTRA_SEAL_DISTANCE = 1 << 16;
+
     /** The attempts to seal one stream. */
-    private final class Sealing {
+    private final class Sealing implements SealAttempt.Listener {
+        final long streamId;
         final Backoff backoff = backoffFactory.get();
         CompletableFuture<Void> completion = new CompletableFuture<>();
-        /** Set while the index of the stream's last object is missing or corrupt. */
+        /** Set while the index of one of the stream's last objects is missing or corrupt. */
         @Nullable
         UnreadableTailObject unreadableObject;
 
         int failureCount;
-    }
+        long extraSealDistance;
 
-    /** The seal's sequence or else the first absent one, and the last object before it. */
-    private record StreamEnd(long sequence, boolean hasSeal, ObjectStore.@Nullable ObjectSummary lastObject) {}
+        /** The highest {@code sealSequence} so far: the attempt that finds a vanished object seals its key, so no later one finds it. */
+        long listedSealSequence;
+
+        long objectEndSequence;
+
+        Sealing(long streamId) {
+            this.streamId = streamId;
+        }
+
+        @Override
+        public void onListed(long newObjectEndSequence, long sealSequence) {
+            objectEndSequence = newObjectEndSequence;
+            listedSealSequence = Math.max(listedSealSequence, sealSequence);
+        }
+
+        /** Keeps the elections waiting while the store answers, unless the attempts fail repeatedly at a later call. */
+        @Override
+        public void onProgress() {
+            TailStream stream = host.getImage().tail().getStream(streamId);
+            if (stream != null
+                    && stream.statusTimeMs() < host.getImage().clusterTimeMs()
+                    && failureCount < MAX_AWAITED_FAILURE_COUNT) {
+                host.proposeDecision(entry -> entry.getTailDecisions().recordSealProgress(streamId), () -> {});
+            }
+        }
+
+        /** A broker that is cut off from the controllers still writes. */
+        @Override
+        public void onKeyTaken() {
+            extraSealDistance =
+                    Math.clamp(2 * extraSealDistance, 4 * TailPosition.WINDOW_SIZE, MAX_EXTRA_SEAL_DISTANCE);
+            startAttempt(this);
+        }
+
+        /** The decision ignores a seal that a trim has passed, and the next attempt then writes another. */
+        @Override
+        public void onSealed(List<TailExtent> extents) {
+            long endSequence = Math.max(objectEndSequence, listedSealSequence);
+            host.proposeDecision(
+                    entry -> entry.getTailDecisions().recordSeal(streamId, endSequence, extents, objectEndSequence),
+                    () -> {
+                        extents.forEach(TailSealer.this::reportReplacedRecords);
+                        startAttempt(this);
+                    });
+        }
+
+        /** No number of failed reads proves that the object is lost, so its stream stays unsealed until no recovery can need it. */
+        @Override
+        public void onUnreadableObject(String key, Throwable error) {
+            if (unreadableObject == null || !unreadableObject.getKey().equals(key)) {
+                unreadableObject = new UnreadableTailObject(key, error, host.getImage());
+            }
+            if (unreadableObject.checkRedundancy(host.getImage())) {
+                onSealed(List.of());
+            } else {
+                onFailure(unreadableObject.getFailure());
+            }
+        }
+
+        @Override
+        public void onFailure(Throwable error) {
+            metrics.failureCount().increment();
+            if (++failureCount == MAX_AWAITED_FAILURE_COUNT) {
+                LOG.warn("Cannot seal the tail streamId={}; retrying: {}", streamId, error.toString());
+            }
+            if (failureCount >= MAX_AWAITED_FAILURE_COUNT && !(error instanceof CorruptDataException)) {
+                completion.completeExceptionally(error);
+                completion = new CompletableFuture<>();
+            }
+            loop.schedule(backoff.computeNextDelay(), () -> startAttempt(this));
+        }
+    }
 
     private final EventLoop loop;
     private final ObjectStore store;
@@ -76,9 +145,9 @@ final class TailSealer {
     void sealAbandonedStreams() {
         for (TailStream stream : host.getImage().tail().streams().values()) {
             if (stream.status() == TailStream.Status.ABANDONED && !sealingsByStreamId.containsKey(stream.streamId())) {
-                Sealing sealing = new Sealing();
+                Sealing sealing = new Sealing(stream.streamId());
                 sealingsByStreamId.put(stream.streamId(), sealing);
-                startAttempt(stream.streamId(), sealing);
+                startAttempt(sealing);
             }
         }
     }
@@ -114,123 +183,27 @@ final class TailSealer {
         return result;
     }
 
-    private void startAttempt(long streamId, Sealing sealing) {
-        TailStream stream = host.getImage().tail().getStream(streamId);
+    private void startAttempt(Sealing sealing) {
+        TailStream stream = host.getImage().tail().getStream(sealing.streamId);
         if (stream == null || stream.hasSeal()) {
-            sealingsByStreamId.remove(streamId);
+            sealingsByStreamId.remove(sealing.streamId);
             sealing.completion.complete(null);
             return;
         }
-        UUID clusterId = host.getImage().clusterId();
-
-        Consumer<Throwable> onFailure = error -> scheduleRetry(streamId, sealing, error);
+        SealAttempt attempt = new SealAttempt(
+                loop,
+                store,
+                host.getImage().clusterId(),
+                stream,
+                sealing.extraSealDistance,
+                sealing.unreadableObject == null ? null : sealing.unreadableObject.getKey(),
+                sealing);
         generationCheck.checkGeneration(
                 _ -> {
-                    reportProgress(streamId, sealing);
-                    loop.handleCompletion(
-                            findEnd(
-                                    TailKey.formatStreamPrefix(clusterId, streamId),
-                                    null,
-                                    new StreamEnd(stream.trimSequence(), false, null)),
-                            end -> {
-                                reportProgress(streamId, sealing);
-                                if (end.hasSeal()) {
-                                    readExtents(streamId, sealing, end);
-                                } else {
-                                    writeSeal(new TailKey(clusterId, streamId, end.sequence()), sealing);
-                                }
-                            },
-                            onFailure);
+                    sealing.onProgress();
+                    attempt.startAttempt();
                 },
-                onFailure);
-    }
-
-    /** Keeps the elections waiting while the store answers, unless the attempts fail repeatedly at a later call. */
-    private void reportProgress(long streamId, Sealing sealing) {
-        TailStream stream = host.getImage().tail().getStream(streamId);
-        if (stream != null
-                && stream.statusTimeMs() < host.getImage().clusterTimeMs()
-                && sealing.failureCount < MAX_AWAITED_FAILURE_COUNT) {
-            host.proposeDecision(entry -> entry.getTailDecisions().recordSealProgress(streamId), () -> {});
-        }
-    }
-
-    /** A broker that is cut off from the controllers still writes, so a taken key is followed by the next without a listing. */
-    private void writeSeal(TailKey key, Sealing sealing) {
-        loop.handleCompletion(
-                store.putObjectIfAbsent(key.formatKey(), ByteBuffer.allocate(0)),
-                isWritten -> {
-                    if (isWritten) {
-                        reportProgress(key.streamId(), sealing);
-                        startAttempt(key.streamId(), sealing);
-                    } else {
-                        writeSeal(new TailKey(key.clusterId(), key.streamId(), key.sequence() + 1), sealing);
-                    }
-                },
-                error -> scheduleRetry(key.streamId(), sealing, error));
-    }
-
-    private CompletableFuture<StreamEnd> findEnd(
-            String prefix, @Nullable String continuationToken, StreamEnd previousEnd) {
-        return store.listObjects(prefix, continuationToken).thenCompose(page -> {
-            StreamEnd end = previousEnd;
-            for (ObjectStore.ObjectSummary object : page.objects()) {
-                long sequence = TailKey.parseSequence(object.key());
-                if (sequence >= end.sequence() && object.sizeBytes() == 0) {
-                    return CompletableFuture.completedFuture(new StreamEnd(sequence, true, end.lastObject()));
-                } else if (sequence >= end.sequence()) {
-                    end = new StreamEnd(sequence + 1, false, object);
-                }
-            }
-            return page.continuationToken() == null
-                    ? CompletableFuture.completedFuture(end)
-                    : findEnd(prefix, page.continuationToken(), end);
-        });
-    }
-
-    private void readExtents(long streamId, Sealing sealing, StreamEnd end) {
-        ObjectStore.ObjectSummary object = end.lastObject();
-        loop.handleCompletion(
-                object == null
-                        ? CompletableFuture.completedFuture(List.<TailExtent>of())
-                        : TailObject.readIndex(new StoreReader(store), object.key(), object.sizeBytes())
-                                .thenApply(TailObject::streamExtents),
-                extents -> recordSeal(streamId, sealing, end, extents),
-                error -> {
-                    if (object != null
-                            && (error instanceof CorruptDataException
-                                    || ObjectStoreException.hasReason(error, ObjectStoreException.Reason.NOT_FOUND))) {
-                        handleUnreadableObject(streamId, sealing, end, object.key(), error);
-                    } else {
-                        scheduleRetry(streamId, sealing, error);
-                    }
-                });
-    }
-
-    /** No number of failed reads proves that the object is lost, so its stream stays unsealed until no recovery can need it. */
-    private void handleUnreadableObject(long streamId, Sealing sealing, StreamEnd end, String key, Throwable error) {
-        UnreadableTailObject object = sealing.unreadableObject;
-        if (object == null || !object.getKey().equals(key)) {
-            object = new UnreadableTailObject(key, error, host.getImage());
-            sealing.unreadableObject = object;
-        }
-        if (object.checkRedundancy(host.getImage())) {
-            recordSeal(streamId, sealing, end, List.of());
-        } else {
-            scheduleRetry(streamId, sealing, object.getFailure());
-        }
-    }
-
-    /** The decision ignores a seal that a trim has passed, and the next attempt then writes another. */
-    private void recordSeal(long streamId, Sealing sealing, StreamEnd end, List<TailExtent> extents) {
-        ObjectStore.ObjectSummary object = end.lastObject();
-        long objectEndSequence = object == null ? 0 : TailKey.parseSequence(object.key()) + 1;
-        host.proposeDecision(
-                entry -> entry.getTailDecisions().recordSeal(streamId, end.sequence(), extents, objectEndSequence),
-                () -> {
-                    extents.forEach(this::reportReplacedRecords);
-                    startAttempt(streamId, sealing);
-                });
+                sealing::onFailure);
     }
 
     /** An election that did not wait for this seal may have chosen a rolled-back log. */
@@ -245,17 +218,5 @@ final class TailSealer {
                     extent.end().endOffset() - 1,
                     extent.partitionId());
         }
-    }
-
-    private void scheduleRetry(long streamId, Sealing sealing, Throwable error) {
-        metrics.failureCount().increment();
-        if (++sealing.failureCount == MAX_AWAITED_FAILURE_COUNT) {
-            LOG.warn("Cannot seal the tail streamId={}; retrying: {}", streamId, error.toString());
-        }
-        if (sealing.failureCount >= MAX_AWAITED_FAILURE_COUNT && !(error instanceof CorruptDataException)) {
-            sealing.completion.completeExceptionally(error);
-            sealing.completion = new CompletableFuture<>();
-        }
-        loop.schedule(sealing.backoff.computeNextDelay(), () -> startAttempt(streamId, sealing));
     }
 }

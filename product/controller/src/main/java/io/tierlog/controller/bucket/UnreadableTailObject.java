@@ -11,7 +11,7 @@ import java.util.HashMap;
 import java.util.Map;
 
 /**
- * The last object of a stream, whose index cannot be read. It may hold records of any partition, so the stream is redundant
+ * One of the last objects of a stream, whose index cannot be read. It may hold records of any partition, so the stream is redundant
  * only when segments have all that was committed before its seal. Not thread-safe.
  */
 final class UnreadableTailObject {

@@ -178,7 +178,8 @@ public final class TailDecisions {
                 TailStream.UNSEALED,
                 List.of(),
                 false,
-                false);
+                false,
+                request.brokerId() % TailStream.KEY_SLOT_COUNT);
         entry.addRecord(new MetadataRecord.TailStreamChanged(stream));
         return stream;
     }

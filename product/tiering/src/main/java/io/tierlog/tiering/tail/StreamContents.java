@@ -4,6 +4,7 @@ import io.tierlog.common.PartitionId;
 import io.tierlog.metadata.MetadataImage;
 import io.tierlog.metadata.TailExtent;
 import io.tierlog.objectformat.TailBlock;
+import io.tierlog.objectformat.TailKey;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -25,23 +26,31 @@ final class StreamContents {
     /** Twice the longest pause between snapshots. Until one has a segment, a restore that cannot read it needs its records' extent. */
     private static final Duration EXTENT_RETENTION = Duration.ofMinutes(2);
 
-    private final long streamId;
+    /** The search for expired extents looks up every partition, which is too slow for each object. */
+    private static final Duration EXPIRATION_INTERVAL = Duration.ofSeconds(1);
+
+    private final TailKey firstKey;
     private final NavigableMap<PartitionId, List<TailExtent>> extentsByPartition = new TreeMap<>();
     private final List<Checkpoint> checkpoints = new ArrayList<>();
     private Checkpoint confirmed = new Checkpoint(0, List.of());
     private Map<TailExtent, Long> redundancyTimesMs = Map.of();
     private long checkpointDistance = 1;
     private long trimSequence;
+    private long lastExpirationTimeMs;
 
-    StreamContents(long streamId) {
-        this.streamId = streamId;
+    StreamContents(TailKey firstKey) {
+        this.firstKey = firstKey;
     }
 
     long getStreamId() {
-        return streamId;
+        return firstKey.streamId();
     }
 
-    long getNextSequence() {
+    String formatKey(long sequence) {
+        return firstKey.withSequence(sequence).formatKey();
+    }
+
+    long getConfirmedSequence() {
         return confirmed.endSequence();
     }
 
@@ -49,27 +58,28 @@ final class StreamContents {
         return confirmed.extents();
     }
 
-    /** Adds the blocks of the next object, and returns its {@link TailObject#streamExtents}. */
+    /** Adds the new blocks of the next key, and returns the {@link TailObject#streamExtents} of its object. */
     List<TailExtent> addObject(List<TailBlock> blocks, MetadataImage image) {
-        Set<TailExtent> expiredExtents = collectExpiredExtents(image);
-        extentsByPartition
-                .values()
-                .removeIf(extents -> extents.removeIf(expiredExtents::contains) && extents.isEmpty());
+        if (image.clusterTimeMs() - lastExpirationTimeMs >= EXPIRATION_INTERVAL.toMillis()) {
+            lastExpirationTimeMs = image.clusterTimeMs();
+            Set<TailExtent> expiredExtents = collectExpiredExtents(image);
+            extentsByPartition
+                    .values()
+                    .removeIf(extents -> extents.removeIf(expiredExtents::contains) && extents.isEmpty());
+        }
         for (TailBlock block : blocks) {
             List<TailExtent> extents = extentsByPartition.computeIfAbsent(block.partitionId(), _ -> new ArrayList<>());
-            TailExtent last = extents.isEmpty() ? null : extents.getLast();
-            if (last == null
-                    || block.startOffset() < last.startOffset()
-                    || block.startOffset() > last.end().endOffset()) {
-                extents.add(new TailExtent(block.partitionId(), block.startOffset(), block.end()));
-            } else if (block.end().compareTo(last.end()) > 0) {
-                extents.set(extents.size() - 1, new TailExtent(block.partitionId(), last.startOffset(), block.end()));
+            TailExtent added = new TailExtent(block.partitionId(), block.startOffset(), block.end());
+            if (!added.tryExtendLast(extents)) {
+                extents.add(added);
             }
         }
-        return extentsByPartition.values().stream().flatMap(List::stream).toList();
+        List<TailExtent> streamExtents = new ArrayList<>(extentsByPartition.size());
+        extentsByPartition.values().forEach(extents -> extents.forEach(streamExtents::add));
+        return streamExtents;
     }
 
-    /** Records that the store has the object for which {@link #addObject} returned {@code extents}. */
+    /** Records that the store has the blocks of the first unconfirmed key, for which {@link #addObject} returned {@code extents}. */
     void confirmObject(List<TailExtent> extents) {
         confirmed = new Checkpoint(confirmed.endSequence() + 1, extents);
         if (confirmed.endSequence() % checkpointDistance == 0) {

@@ -7,6 +7,7 @@ import io.tierlog.metadata.TailExtent;
 import io.tierlog.metadata.TailStream;
 import io.tierlog.metadata.rpc.ControllerClient;
 import io.tierlog.metadata.rpc.ControllerRequest;
+import io.tierlog.objectformat.TailKey;
 import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -86,7 +87,7 @@ final class StreamSession {
         registerSuccessor();
     }
 
-    /** Gives up the stream, whose next key has a seal. */
+    /** Gives up the stream, one of whose keys has a seal. */
     void leaveStream() {
         current = null;
         registerSuccessor();
@@ -106,7 +107,7 @@ final class StreamSession {
 
     private void registerSuccessor() {
         StreamContents stream = findWritableStream();
-        if (stream != null && stream.getNextSequence() == reportedTrimSequence) {
+        if (stream != null && stream.getConfirmedSequence() == reportedTrimSequence) {
             lastTrimNanos = clock.getMonotonicNanos();
         }
         boolean isRequired =
@@ -120,12 +121,13 @@ final class StreamSession {
                         .sendRequest(new ControllerRequest.RegisterTailStream(brokerId, brokerEpoch, lastStreamId))
                         .thenCompose(registered -> controller
                                 .sendRequest(new ControllerRequest.ConfirmSnapshot())
-                                .thenApply(_ -> registered.streamId())),
-                streamId -> {
+                                .thenApply(_ -> registered)),
+                registered -> {
+                    long streamId = registered.streamId();
                     LOG.info("The tail continues in streamId={}", streamId);
                     registering = false;
                     lastStreamId = streamId;
-                    successor = new StreamContents(streamId);
+                    successor = new StreamContents(new TailKey(image.clusterId(), registered, 0));
                     listener.run();
                 },
                 _ -> loop.schedule(RETRY_DELAY, () -> {
@@ -140,7 +142,7 @@ final class StreamSession {
         if (stream == null) {
             return;
         }
-        long sequence = stream.getNextSequence();
+        long sequence = stream.getConfirmedSequence();
         long trimSequence = stream.advanceTrim(image);
         if (sequence == reportedSequence && trimSequence == reportedTrimSequence) {
             if (trimSequence < sequence) {

@@ -145,7 +145,7 @@ final class TailCatalog {
             }
             indexesByStreamId.put(stream.streamId(), index);
             Futures.forwardOutcome(
-                    readPages(TailKey.formatStreamPrefix(image.clusterId(), stream.streamId()), null, stream, index),
+                    readPages(TailKey.formatStreamPrefix(image.clusterId(), stream), null, stream, index),
                     index.loading);
         }
         loop.handleCompletion(

@@ -1,8 +1,6 @@
 package io.tierlog.tiering.tail;
 
 import io.netty.buffer.ByteBuf;
-import io.tierlog.common.Backoff;
-import io.tierlog.common.Metrics;
 import io.tierlog.common.io.Clock;
 import io.tierlog.common.io.EventLoop;
 import io.tierlog.common.io.Futures;
@@ -17,43 +15,35 @@ import io.tierlog.objectformat.BlockCodec;
 import io.tierlog.objectformat.TailBlock;
 import io.tierlog.objectformat.TailKey;
 import io.tierlog.objectformat.TailObject;
+import io.tierlog.objectformat.TailPosition;
 import io.tierlog.objectstore.ObjectStore;
 import io.tierlog.tiering.health.StoreHealth;
+import io.tierlog.tiering.tail.PutWindow.Attempt;
+import io.tierlog.tiering.tail.PutWindow.NextObject;
+import io.tierlog.tiering.tail.StreamPipeline.StreamStatus;
 import io.tierlog.tiering.tail.TailCollection.CollectedBlock;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Writes the committed batches of all partitions that one broker leads into one stream of objects: about one a second, and one after
- * the other while acknowledgements wait. The stream has at most one unconfirmed key, so it has no hole. It has an event loop of
- * its own; the public methods are thread-safe.
+ * Writes the committed batches of all partitions that one broker leads into one stream of objects, by executing the decisions of a
+ * {@link StreamPipeline}. It has an event loop of its own; the public methods are thread-safe.
  */
 public final class TailUploader {
     private static final Logger LOG = LoggerFactory.getLogger(TailUploader.class);
 
-    /** Batches are collected more often than they are written, because the tail cache may hold less than a second of them. */
-    private static final long COLLECTION_INTERVAL_NANOS = Duration.ofMillis(250).toNanos();
-
-    /** Every fourth collection is followed by a write. */
-    private static final long WRITE_INTERVAL_NANOS = Duration.ofMillis(875).toNanos();
-
-    /** Bounds the price of the requests on a fast store. */
-    private static final long URGENT_INTERVAL_NANOS = Duration.ofMillis(25).toNanos();
-
-    private static final long STALL_NANOS = Duration.ofSeconds(5).toNanos();
-
-    /** A write without a failed attempt is stalled only below 125 kB/s and half the measured rate. Failing its writers would make them send it all again. */
-    private static final long STALL_NANOS_PER_BYTE = 8_000;
+    /** After this long without progress, the broker reports that it blocks acknowledgements. */
+    private static final long BLOCKED_NANOS = Duration.ofSeconds(5).toNanos();
 
     private final NodeEnvironment environment;
     private final Clock clock;
@@ -62,32 +52,30 @@ public final class TailUploader {
     private final StoreHealth health;
     private final ControllerClient controller;
     private final TailResources resources;
-    private final UploadRate rate;
+    private final StreamPipeline pipeline;
     private final StreamSession session;
     private final ConditionalWriteCheck writeCheck;
-    private final LongAdder objectCount;
-    private final LongAdder objectBytes;
+    private final TailMetrics metrics;
+    private final long originNanos;
     private final List<ShardTail> shards = new CopyOnWriteArrayList<>();
 
     /** The blocks of the next object. */
     private Map<ShardTail, List<CollectedBlock>> pendingBlocks = new LinkedHashMap<>();
 
-    private long pendingBytes;
-    private boolean collecting;
-    private boolean writing;
-    private boolean collectionRequested;
-    private boolean writeRequested;
-    private boolean hasRemainder;
-    private long lastCollectionNanos;
-    private long lastUrgentCollectionNanos;
-    private long lastWriteNanos;
+    /** The unconfirmed keys, in order. */
+    private final List<TailWrite> writes = new ArrayList<>();
+
     private @Nullable Timer timer;
+    private long timerNanos = Long.MAX_VALUE;
 
-    /** Since when the uploader has been waiting for a write or for a stream. */
+    /** When the first request since the last urgent collection arrived. */
+    private OptionalLong requestNanos = OptionalLong.empty();
+
+    /** The {@link #requestNanos} of the pending blocks. */
+    private OptionalLong pendingRequestNanos = OptionalLong.empty();
+
     private volatile OptionalLong blockedSinceNanos = OptionalLong.empty();
-
-    /** What the size of the current write adds to {@link #STALL_NANOS}, until an attempt fails. */
-    private volatile long transferNanos;
+    private volatile long stallNanos;
 
     /** See {@link TailResources} for the sizes. */
     public TailUploader(
@@ -98,7 +86,8 @@ public final class TailUploader {
             ControllerClient controller,
             BlockCodec codec,
             int blockBytes,
-            long maxObjectBytes) {
+            long maxObjectBytes,
+            int maxPutsPerSecond) {
         Threads threads = environment.threads();
         this.environment = environment;
         this.clock = environment.clock();
@@ -115,24 +104,22 @@ public final class TailUploader {
                 threads.createWorker("tail-reader", 2, Threads.Priority.BACKGROUND),
                 blockBytes,
                 maxObjectBytes);
-        this.rate = new UploadRate(maxObjectBytes);
-        this.session = new StreamSession(brokerId, clock, loop, controller, this::evaluateState);
+        this.originNanos = clock.getMonotonicNanos();
+        this.pipeline = new StreamPipeline(maxObjectBytes, maxPutsPerSecond, environment.random());
+        this.session = new StreamSession(brokerId, clock, loop, controller, this::executeActions);
         this.writeCheck = new ConditionalWriteCheck(
                 loop,
                 store,
                 health,
                 () -> TailKey.formatProbeKey(session.getImage().clusterId()),
                 () -> shards.forEach(shard -> shard.getLoop().execute(shard::notifyCursors)));
-        this.lastWriteNanos = clock.getMonotonicNanos() - WRITE_INTERVAL_NANOS;
-        this.lastCollectionNanos = lastWriteNanos;
-        this.lastUrgentCollectionNanos = lastWriteNanos;
-        Metrics metrics = environment.metrics();
-        this.objectCount = metrics.createCounter("tail_objects_total", "Tail objects written.");
-        this.objectBytes = metrics.createCounter("tail_object_bytes_total", "Bytes of the tail objects written.");
-        metrics.registerGauge(
-                "recovery_point_seconds",
-                "Age of the oldest record that this broker has committed as a leader and that is not in the bucket.",
-                () -> computeRecoveryPointMs() / 1000.0);
+        this.metrics = TailMetrics.createMetrics(environment.metrics());
+        environment
+                .metrics()
+                .registerGauge(
+                        "recovery_point_seconds",
+                        "Age of the oldest record that this broker has committed as a leader and that is not in the bucket.",
+                        () -> computeRecoveryPointMs() / 1000.0);
     }
 
     /** Returns the part of the shard that runs on {@code shardLoop}. Called before the first image. */
@@ -151,7 +138,9 @@ public final class TailUploader {
         return Futures.startOn(loop, () -> {
             StreamContents stream = session.findWritableStream();
             return CompletableFuture.completedFuture(
-                    stream == null ? StreamEnd.NONE : new StreamEnd(stream.getStreamId(), stream.getNextSequence()));
+                    stream == null
+                            ? StreamEnd.NONE
+                            : new StreamEnd(stream.getStreamId(), stream.getConfirmedSequence()));
         });
     }
 
@@ -167,7 +156,7 @@ public final class TailUploader {
 
     /** Returns whether acknowledgements rely on the stream, and it makes no progress. */
     public boolean blocksAcknowledgements() {
-        return writeCheck.isRequired() && isBlockedFor(STALL_NANOS);
+        return writeCheck.isRequired() && isBlockedFor(BLOCKED_NANOS);
     }
 
     /** Sends the PUT of a {@link StoreProbe}. Called after the first image. */
@@ -187,105 +176,116 @@ public final class TailUploader {
     }
 
     boolean isStalled() {
-        return isBlockedFor(STALL_NANOS + transferNanos);
+        return isBlockedFor(stallNanos);
     }
 
-    /** Returns whether the next object has not been stored within {@code durationNanos}. */
+    /** Returns whether no key has been confirmed within {@code durationNanos}. */
     boolean isBlockedFor(long durationNanos) {
         OptionalLong sinceNanos = blockedSinceNanos;
-        return sinceNanos.isPresent() && clock.getMonotonicNanos() - sinceNanos.getAsLong() > durationNanos;
+        return sinceNanos.isPresent() && getElapsedNanos() - sinceNanos.getAsLong() > durationNanos;
     }
 
     /** Reports that a shard has new records; {@code isUrgent} if an acknowledgement waits for them. */
     void requestCollection(boolean isUrgent) {
         loop.execute(() -> {
-            collectionRequested |= isUrgent;
-            evaluateState();
+            if (isUrgent) {
+                requestNanos = OptionalLong.of(requestNanos.orElse(getElapsedNanos()));
+                pipeline.onUploadRequested();
+            }
+            executeActions();
         });
     }
 
-    private void evaluateState() {
-        if (collecting) {
-            return;
-        }
-        if (!writing && session.hasSuccessor()) {
-            replaceStream();
-        }
-        StreamContents stream = session.findWritableStream();
-        long nowNanos = clock.getMonotonicNanos();
-        if (stream != null && !writing) {
-            if (pendingBytes > 0 && (writeRequested || isFull() || nowNanos - lastWriteNanos >= WRITE_INTERVAL_NANOS)) {
-                startWrite(stream);
-            }
-            writeRequested = false;
-        }
-        if (stream != null && !writing) {
-            blockedSinceNanos = OptionalLong.empty();
-        } else if (blockedSinceNanos.isEmpty()) {
-            blockedSinceNanos = OptionalLong.of(nowNanos);
-        }
-        scheduleCollection(stream != null && !isFull(), nowNanos);
+    private long getElapsedNanos() {
+        return clock.getMonotonicNanos() - originNanos;
     }
 
-    /** A collection without capacity only updates the recovery point. */
-    private void scheduleCollection(boolean hasCapacity, long nowNanos) {
+    private void executeActions() {
+        while (true) {
+            StreamContents stream = session.findWritableStream();
+            StreamStatus status = stream == null ? StreamStatus.ABSENT : StreamStatus.WRITABLE;
+            switch (pipeline.decideAction(
+                    session.hasSuccessor() ? StreamStatus.SUPERSEDED : status,
+                    hasUnstoredCommits(),
+                    getElapsedNanos())) {
+                case StreamPipeline.CollectBlocks collection -> startCollection(collection);
+                case StreamPipeline.EncodeObject(NextObject object) ->
+                    startWrite(Objects.requireNonNull(stream), object);
+                case StreamPipeline.RepeatPut(Attempt attempt) -> sendPut(attempt);
+                case StreamPipeline.ConfirmKey _ -> confirmWrite(writes.removeFirst());
+                case StreamPipeline.ReplaceStream _ -> replaceStream();
+                case StreamPipeline.Wait(long untilNanos) -> {
+                    stallNanos = pipeline.computeStallNanos();
+                    blockedSinceNanos = pipeline.getBlockedSinceNanos();
+                    scheduleTimer(untilNanos);
+                    return;
+                }
+            }
+        }
+    }
+
+    private boolean hasUnstoredCommits() {
+        for (ShardTail shard : shards) {
+            if (shard.getOldestCommitNanos().isPresent()) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private void scheduleTimer(long untilNanos) {
+        if (untilNanos == timerNanos) {
+            return;
+        }
         if (timer != null) {
             timer.cancel();
         }
-        if (pendingBytes == 0
-                && shards.stream()
-                        .allMatch(shard -> shard.getOldestCommitNanos().isEmpty())) {
-            return;
-        }
-        long delayNanos = hasCapacity && hasRemainder ? 0 : lastCollectionNanos + COLLECTION_INTERVAL_NANOS - nowNanos;
-        long urgentDelayNanos = hasCapacity && collectionRequested && !writing
-                ? lastUrgentCollectionNanos + URGENT_INTERVAL_NANOS - nowNanos
-                : Long.MAX_VALUE;
-        if (Math.min(delayNanos, urgentDelayNanos) > 0) {
-            timer = loop.schedule(Math.min(delayNanos, urgentDelayNanos), this::evaluateState);
-            return;
-        }
-        boolean urgentOnly = delayNanos > 0;
-        if (!urgentOnly) {
-            lastCollectionNanos = nowNanos;
-            hasRemainder = false;
-        }
-        if (urgentDelayNanos <= 0) {
-            lastUrgentCollectionNanos = nowNanos;
-            collectionRequested = false;
-            writeRequested = true;
-        }
-        startCollection(
-                hasCapacity ? Math.ceilDiv(rate.getObjectBytes() - pendingBytes, shards.size()) : 0, urgentOnly);
+        timerNanos = untilNanos;
+        timer = untilNanos == Long.MAX_VALUE
+                ? null
+                : loop.schedule(Math.max(0, untilNanos - getElapsedNanos()), () -> {
+                    timerNanos = Long.MAX_VALUE;
+                    executeActions();
+                });
     }
 
-    private void startCollection(long bytesPerShard, boolean urgentOnly) {
-        collecting = true;
+    private void startCollection(StreamPipeline.CollectBlocks action) {
+        long startNanos = getElapsedNanos();
+        OptionalLong servedRequestNanos = action.isUrgent() ? requestNanos : OptionalLong.empty();
+        requestNanos = action.isUrgent() ? OptionalLong.empty() : requestNanos;
+        long bytesPerShard = Math.ceilDiv(action.maxBytes(), shards.size());
         Map<ShardTail, CompletableFuture<TailCollection.Result>> collections = new LinkedHashMap<>();
         shards.forEach(shard -> collections.put(
-                shard, Futures.startOn(shard.getLoop(), () -> shard.collectBlocks(bytesPerShard, urgentOnly))));
+                shard,
+                Futures.startOn(shard.getLoop(), () -> shard.collectBlocks(bytesPerShard, !action.isPeriodic()))));
         loop.handleCompletion(
                 CompletableFuture.allOf(collections.values().toArray(CompletableFuture<?>[]::new)),
                 _ -> {
-                    collecting = false;
-                    collections.forEach((shard, collection) -> addBlocks(shard, collection.resultNow()));
-                    evaluateState();
+                    addBlocks(collections);
+                    if (servedRequestNanos.isPresent() && pendingRequestNanos.isEmpty() && !pendingBlocks.isEmpty()) {
+                        pendingRequestNanos = servedRequestNanos;
+                        metrics.slotWait().recordDuration(startNanos - servedRequestNanos.getAsLong());
+                        metrics.collection().recordDuration(getElapsedNanos() - startNanos);
+                    }
+                    executeActions();
                 },
                 environment.fatalErrorHandler());
     }
 
-    private void addBlocks(ShardTail shard, TailCollection.Result result) {
-        hasRemainder |= result.hasRemainder();
-        // An acknowledgement may wait for the batches that did not fit.
-        collectionRequested |= writeRequested && result.hasRemainder();
-        for (CollectedBlock collected : result.blocks()) {
-            pendingBlocks.computeIfAbsent(shard, _ -> new ArrayList<>()).add(collected);
-            pendingBytes += collected.block().encoded().readableBytes();
+    private void addBlocks(Map<ShardTail, CompletableFuture<TailCollection.Result>> collections) {
+        long blockBytes = 0;
+        boolean hasRemainder = false;
+        for (var collection : collections.entrySet()) {
+            TailCollection.Result result = collection.getValue().resultNow();
+            hasRemainder |= result.hasRemainder();
+            for (CollectedBlock collected : result.blocks()) {
+                pendingBlocks
+                        .computeIfAbsent(collection.getKey(), _ -> new ArrayList<>())
+                        .add(collected);
+                blockBytes += collected.block().encoded().readableBytes();
+            }
         }
-    }
-
-    private boolean isFull() {
-        return pendingBytes >= rate.getObjectBytes() * 3 / 4;
+        pipeline.onCollected(blockBytes, hasRemainder);
     }
 
     /** The new stream gets only what is collected from now on, and so nothing of a leadership that ended before its registration. */
@@ -293,7 +293,6 @@ public final class TailUploader {
         listBlocks(takePendingBlocks()).forEach(block -> block.encoded().release());
         boolean isRetired = session.isRetired();
         session.adoptSuccessor();
-        hasRemainder = true;
         shards.forEach(shard -> shard.getLoop().execute(() -> {
             shard.rewindCursors();
             if (isRetired) {
@@ -302,54 +301,99 @@ public final class TailUploader {
         }));
     }
 
-    private void startWrite(StreamContents stream) {
+    private void startWrite(StreamContents stream, NextObject object) {
+        TailPosition position = object.position();
+        OptionalLong servedRequestNanos = pendingRequestNanos;
         Map<ShardTail, List<CollectedBlock>> blocksByShard = takePendingBlocks();
-        List<TailBlock> blocks = listBlocks(blocksByShard);
-        TailKey key = new TailKey(session.getImage().clusterId(), stream.getStreamId(), stream.getNextSequence());
-        List<TailExtent> extents = stream.addObject(blocks, session.getImage());
-        ByteBuf content = TailObject.encodeObject(environment.allocator(), key, extents, blocks);
-        blocks.forEach(block -> block.encoded().release());
-        int sizeBytes = content.readableBytes();
-        writing = true;
-        transferNanos = Math.max(STALL_NANOS_PER_BYTE * sizeBytes, rate.computeTransferNanos(sizeBytes));
-        lastWriteNanos = clock.getMonotonicNanos();
-        Backoff backoff = new Backoff(Duration.ofMillis(20), Duration.ofSeconds(1), environment.random());
+        List<TailBlock> newBlocks = listBlocks(blocksByShard);
+        List<TailExtent> extents = stream.addObject(newBlocks, session.getImage());
+        List<TailBlock> blocks = new ArrayList<>();
+        writes.subList((int) (position.firstSequence() - position.confirmedSequence()), writes.size())
+                .forEach(write -> blocks.addAll(write.repeatableBlocks()));
+        blocks.forEach(block -> metrics.repeatedBytes().add(block.encoded().readableBytes()));
+        blocks.addAll(newBlocks);
+        ByteBuf content =
+                TailObject.encodeObject(environment.allocator(), stream.getStreamId(), position, extents, blocks);
+        if (!object.isRepeatable()) {
+            newBlocks.forEach(block -> block.encoded().release());
+        }
+        long nowNanos = getElapsedNanos();
+        servedRequestNanos.ifPresent(nanos -> metrics.putWait().recordDuration(nowNanos - nanos));
+        writes.add(new TailWrite(
+                stream,
+                stream.formatKey(position.sequence()),
+                content,
+                blocksByShard,
+                object.isRepeatable() ? newBlocks : List.of(),
+                extents,
+                nowNanos));
+        sendPut(pipeline.onEncoded(object, content.readableBytes(), nowNanos));
+    }
+
+    private void sendPut(Attempt attempt) {
+        TailWrite write = writes.get((int)
+                (attempt.write().getSequence() - writes.getFirst().stream().getConfirmedSequence()));
+        String key = write.key();
+        ByteBuf content = write.content().retain();
+        if (attempt.isHedge()) {
+            metrics.hedgeCount().increment();
+            metrics.repeatedBytes().add(content.readableBytes());
+        }
         loop.handleCompletion(
-                new TailWrite(
-                                clock,
-                                loop,
-                                store,
-                                health,
-                                rate,
-                                backoff,
-                                key.formatKey(),
-                                content,
-                                () -> transferNanos = 0)
-                        .writeObject(),
-                isStored -> {
-                    writing = false;
-                    if (isStored) {
-                        blockedSinceNanos = OptionalLong.empty();
-                        objectCount.increment();
-                        objectBytes.add(sizeBytes);
-                        stream.confirmObject(extents);
-                        session.scheduleReport();
-                        blocksByShard.forEach(
-                                (shard, stored) -> shard.getLoop().execute(() -> shard.confirmBlocks(stored)));
+                health.sendWrite(key, () -> store.putObjectIfAbsent(key, content.nioBuffer()))
+                        .whenComplete((_, _) -> content.release()),
+                isWritten -> {
+                    // The outcome of a key that has left the window confirms nothing.
+                    if (isWritten || !attempt.write().isInWindow()) {
+                        finishAttempt(attempt, key, true);
                     } else {
-                        LOG.info("The tail stream is sealed at key={}", key.formatKey());
-                        session.leaveStream();
+                        loop.handleCompletion(
+                                checkEarlierAttempt(key),
+                                isStored -> finishAttempt(attempt, key, isStored),
+                                _ -> failAttempt(attempt));
                     }
-                    transferNanos = 0;
-                    evaluateState();
                 },
-                environment.fatalErrorHandler());
+                _ -> failAttempt(attempt));
+    }
+
+    /** Returns whether the taken {@code key} has the object. Only this process writes anything but a seal under it. */
+    private CompletableFuture<Boolean> checkEarlierAttempt(String key) {
+        return health.sendRead(key, () -> store.listObjects(key, null))
+                .thenApply(page ->
+                        page.objects().stream().anyMatch(object -> object.key().equals(key) && object.sizeBytes() > 0));
+    }
+
+    private void finishAttempt(Attempt attempt, String key, boolean isStored) {
+        if (isStored) {
+            pipeline.onStored(attempt, getElapsedNanos());
+        } else if (pipeline.onSealed(attempt)) {
+            LOG.info("The tail stream is sealed at key={}", key);
+            writes.forEach(TailWrite::releaseBuffers);
+            writes.clear();
+            session.leaveStream();
+        }
+        executeActions();
+    }
+
+    private void failAttempt(Attempt attempt) {
+        pipeline.onFailed(attempt, getElapsedNanos());
+        executeActions();
+    }
+
+    private void confirmWrite(TailWrite write) {
+        write.blocksByShard().forEach((shard, blocks) -> shard.getLoop().execute(() -> shard.confirmBlocks(blocks)));
+        metrics.objectCount().increment();
+        metrics.objectBytes().add(write.content().readableBytes());
+        metrics.put().recordDuration(getElapsedNanos() - write.startNanos());
+        write.releaseBuffers();
+        write.stream().confirmObject(write.extents());
+        session.scheduleReport();
     }
 
     private Map<ShardTail, List<CollectedBlock>> takePendingBlocks() {
         Map<ShardTail, List<CollectedBlock>> blocks = pendingBlocks;
         pendingBlocks = new LinkedHashMap<>();
-        pendingBytes = 0;
+        pendingRequestNanos = OptionalLong.empty();
         return blocks;
     }
 

@@ -44,13 +44,22 @@ final class UploadRate {
         objectBytes = Math.min(Math.max(MIN_OBJECT_BYTES, targetBytes), maxObjectBytes);
     }
 
+    /** Like {@link #recordUpload}, while other objects are in flight. A small, fast one then shows no idle period, and keeps the size limit. */
+    void recordConcurrentUpload(int sizeBytes, long durationNanos) {
+        long previousObjectBytes = objectBytes;
+        recordUpload(sizeBytes, durationNanos);
+        if (sizeBytes < MIN_SAMPLE_BYTES && durationNanos < MAX_IDLE_DURATION_NANOS) {
+            objectBytes = previousObjectBytes;
+        }
+    }
+
     /** Returns the size from which the next object takes no further block. */
     long getObjectBytes() {
         return objectBytes;
     }
 
     /** Returns twice the expected duration of an attempt with {@code sizeBytes}, or 0 if the rate is unknown. */
-    long computeTransferNanos(int sizeBytes) {
+    long computeTransferNanos(long sizeBytes) {
         return (long) (2 * nanosPerByte * sizeBytes);
     }
 }

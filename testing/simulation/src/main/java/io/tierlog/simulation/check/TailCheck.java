@@ -7,23 +7,29 @@ import io.tierlog.metadata.ReadAhead;
 import io.tierlog.metadata.RemoteLog;
 import io.tierlog.metadata.RemoteSegment;
 import io.tierlog.metadata.TailExtent;
+import io.tierlog.metadata.TailStream;
+import io.tierlog.objectformat.TailKey;
 import io.tierlog.objectformat.TailObject;
+import io.tierlog.objectformat.TailPosition;
 import io.tierlog.objectformat.TailSection;
 import io.tierlog.simulatedio.SimulatedBucket;
 import io.tierlog.simulation.cluster.SimulatedCluster;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
 
 /** Reads the tail objects from the bucket, without asking a node, and compares them with acknowledgements and gaps. */
 public final class TailCheck {
     private final SimulatedCluster cluster;
     private final SimulatedBucket bucket;
-    private final Map<String, List<TailExtent>> extentsByKey = new HashMap<>();
+    private final Map<String, TailObject> indexesByKey = new HashMap<>();
     private boolean hasAcceptedDamage;
 
     public TailCheck(SimulatedCluster cluster) {
@@ -41,13 +47,13 @@ public final class TailCheck {
     /** Damages an object. Its records no longer count as a copy, and the tail may have a hole from now on. */
     public void damageObject(String key, int position) {
         hasAcceptedDamage = true;
-        extentsByKey.put(key, List.of());
+        indexesByKey.put(key, new TailObject(readIndex(key).position(), List.of(), List.of()));
         bucket.corruptObject(key, position);
     }
 
     /** Checks that the bucket has every record below {@code endOffset}, as an acknowledgement with {@code remote.ack.enable} states. */
     public void checkAcknowledgement(PartitionId partitionId, CommitHistory commits, long endOffset) {
-        long storedEndOffset = findStoredEndOffset(partitionId, commits, listExtents(partitionId));
+        long storedEndOffset = findStoredEndOffset(partitionId, commits, listExtents(partitionId, listObjectKeys()));
         // The metadata drops a gap below the log start offset, where a surviving record would be removed too.
         boolean isLost = commits.skipGaps(endOffset - 1) >= endOffset
                 && endOffset > cluster.getPartition(partitionId).remoteLog().logStartOffset();
@@ -64,7 +70,8 @@ public final class TailCheck {
      */
     public void checkRead(PartitionId partitionId, CommitHistory commits, long endOffset, boolean readCommitted) {
         long storedEndOffset = Math.max(
-                findStoredEndOffset(partitionId, commits, listExtents(partitionId)), commits.getHiddenEndOffset());
+                findStoredEndOffset(partitionId, commits, listExtents(partitionId, listObjectKeys())),
+                commits.getHiddenEndOffset());
         if (endOffset > storedEndOffset
                 && !hasAcceptedDamage
                 && (readCommitted
@@ -76,15 +83,17 @@ public final class TailCheck {
         }
     }
 
-    /** Checks that the tail objects continue the remote chain without a hole, and only with committed records. */
+    /** Checks that the tail objects continue the remote chain without a hole, except above an unconfirmed PUT, and only with committed records. */
     public void checkObjects(PartitionId partitionId, CommitHistory commits) {
-        List<TailExtent> extents = listExtents(partitionId);
+        List<TailExtent> extents = listExtents(partitionId, listObjectKeys());
         long storedEndOffset = findStoredEndOffset(partitionId, commits, extents);
-        for (TailExtent extent : extents) {
+        for (TailExtent extent : listExtents(partitionId, listCompleteKeys())) {
             if (extent.startOffset() > storedEndOffset && !hasAcceptedDamage) {
                 throw new AssertionError(
                         "Hole in the tail: no object has offset=%d, below %s".formatted(storedEndOffset, extent));
             }
+        }
+        for (TailExtent extent : extents) {
             if (!commits.isCommitted(extent.end().endOffset() - 1, extent.end().epoch())) {
                 throw new AssertionError("A tail object has the uncommitted records " + extent);
             }
@@ -93,7 +102,8 @@ public final class TailCheck {
 
     /** Checks that no tail object has the first record of a gap that a recovery has just recorded. */
     public void checkGap(PartitionId partitionId, OffsetRange gap) {
-        long endOffset = TailExtent.findContiguousEndOffset(listExtents(partitionId), gap.startOffset());
+        long endOffset =
+                TailExtent.findContiguousEndOffset(listExtents(partitionId, listCompleteKeys()), gap.startOffset());
         if (endOffset > gap.startOffset()) {
             throw new AssertionError(
                     "A surviving copy was given up: gap=%s, but tail objects reach offset=%d (partition=%s)"
@@ -109,22 +119,44 @@ public final class TailCheck {
         return TailExtent.findContiguousEndOffset(extents, commits.skipObsoleteOffsets(segmentEndOffset));
     }
 
-    private List<TailExtent> listExtents(PartitionId partitionId) {
-        return listObjectKeys().stream()
-                .flatMap(key -> extentsByKey.computeIfAbsent(key, this::readExtents).stream())
+    /** Returns the keys of the objects, except those above an unconfirmed key whose blocks no object has. */
+    private List<String> listCompleteKeys() {
+        Map<String, List<String>> keysByPrefix = listObjectKeys().stream()
+                .collect(Collectors.groupingBy(
+                        key -> key.substring(0, key.lastIndexOf('/')), TreeMap::new, Collectors.toList()));
+        List<String> completeKeys = new ArrayList<>();
+        keysByPrefix.values().forEach(keys -> {
+            long streamId =
+                    Objects.requireNonNull(TailKey.parseKey(keys.getFirst())).streamId();
+            TailStream stream = cluster.getImage().tail().getStream(streamId);
+            long trimSequence = stream == null ? 0 : stream.trimSequence();
+            long endSequence = TailPosition.findCompleteSequence(
+                    trimSequence,
+                    keys.stream().map(key -> readIndex(key).position()).toList());
+            keys.stream()
+                    .filter(key -> readIndex(key).position().sequence() < endSequence)
+                    .forEach(completeKeys::add);
+        });
+        return completeKeys;
+    }
+
+    private List<TailExtent> listExtents(PartitionId partitionId, List<String> keys) {
+        return keys.stream()
+                .flatMap(key -> readIndex(key).sections().stream())
+                .map(TailSection::extent)
                 .filter(extent -> extent.partitionId().equals(partitionId))
                 .sorted(Comparator.comparingLong(TailExtent::startOffset))
                 .toList();
     }
 
-    private List<TailExtent> readExtents(String key) {
-        byte[] object = Objects.requireNonNull(bucket.findObject(key));
-        try {
-            return TailObject.decodeIndex(Unpooled.wrappedBuffer(object), key, object.length).sections().stream()
-                    .map(TailSection::extent)
-                    .toList();
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
+    private TailObject readIndex(String key) {
+        return indexesByKey.computeIfAbsent(key, _ -> {
+            byte[] object = Objects.requireNonNull(bucket.findObject(key));
+            try {
+                return TailObject.decodeIndex(Unpooled.wrappedBuffer(object), key, object.length);
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+        });
     }
 }

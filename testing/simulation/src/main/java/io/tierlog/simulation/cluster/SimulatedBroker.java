@@ -34,6 +34,7 @@ public final class SimulatedBroker {
     private @Nullable Broker broker;
     private @Nullable GroupCoordinator coordinator;
     private int rackCount = 3;
+    private long uploadMemoryBytes = 16 << 10;
     private int shardCount;
     private boolean hasInaccessiblePaths;
     private boolean mayBeUnregistered;
@@ -66,6 +67,11 @@ public final class SimulatedBroker {
 
     public SimulatedNode getNode() {
         return node;
+    }
+
+    /** Applies from the next start. The tail objects in flight take at most a quarter of {@code memoryBytes}. */
+    public void setUploadMemoryBytes(long memoryBytes) {
+        uploadMemoryBytes = memoryBytes;
     }
 
     public Endpoint getReplicationAddress() {
@@ -161,7 +167,11 @@ public final class SimulatedBroker {
                 TinyConfigs.createStorageConfig(DATA_DIRECTORY, shardCount, producerExpiration)
                         .limitToCapacity(capacityBytes.orElse(Long.MAX_VALUE)),
                 TinyConfigs.createTieringConfig(
-                        DATA_DIRECTORY, capacityBytes, new ScrubConfig(16 << 10, Duration.ofSeconds(3))),
+                        DATA_DIRECTORY,
+                        capacityBytes,
+                        uploadMemoryBytes,
+                        new ScrubConfig(16 << 10, Duration.ofSeconds(3))),
+                /* tailMaxPutsPerSecond= */ 50,
                 32 << 10,
                 /* heapBytes= */ 0);
         try {

@@ -51,16 +51,13 @@ public final class TinyConfigs {
      * UploadConfig#partBytes}.
      */
     public static TieringConfig createTieringConfig(
-            Path dataDirectory, OptionalLong localCapacityBytes, ScrubConfig scrub) {
+            Path dataDirectory, OptionalLong localCapacityBytes, long uploadMemoryBytes, ScrubConfig scrub) {
         return new TieringConfig(
                 dataDirectory,
                 localCapacityBytes,
                 /* chunkBytes= */ 512,
                 new UploadConfig(
-                        /* partBytes= */ 2048,
-                        /* memoryBytes= */ 16 << 10,
-                        /* recentEntryCount= */ 2,
-                        /* pageEntryCount= */ 12),
+                        /* partBytes= */ 2048, uploadMemoryBytes, /* recentEntryCount= */ 2, /* pageEntryCount= */ 12),
                 new ColdReadConfig(
                         /* maxRangeBytes= */ 2048,
                         /* resultMemoryBytes= */ 32 << 10,

@@ -54,7 +54,11 @@ class CoordinatorRollbackTest extends KnownIssueFixture {
         simulation.addEventHook(() -> {
             long supersededOffset = getRemoteLog(offsetsPartition).supersededOffset();
             if (supersededOffset > 0) {
-                assertThat(cluster.getImage().getCommittedLog(offsetsPartition).endOffset())
+                assertThat(Math.max(
+                                cluster.getImage()
+                                        .getCommittedLog(offsetsPartition)
+                                        .endOffset(),
+                                cluster.getImage().findStoredEndOffset(offsetsPartition)))
                         .isGreaterThan(supersededOffset);
             }
         });

@@ -10,6 +10,7 @@ import io.tierlog.objectformat.ObjectKeys;
 import io.tierlog.objectformat.SegmentFooter;
 import io.tierlog.objectformat.TailKey;
 import io.tierlog.objectformat.TailObject;
+import io.tierlog.objectformat.TailPosition;
 import io.tierlog.objectformat.TailSection;
 import io.tierlog.runtime.system.SystemEnvironment;
 import io.tierlog.storage.LocalLog;
@@ -30,6 +31,8 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
@@ -51,11 +54,15 @@ final class SurvivingCopies {
     List<Event> readBucket(TestCluster cluster) throws IOException {
         List<Event> events = new ArrayList<>(List.of(new Event.DiskLoss(timeNanos)));
         // Tail objects are read first, because one is deleted only after a segment has its records.
+        Map<Long, List<TailObject>> objectsByStreamId = new TreeMap<>();
         for (var object : cluster.listObjects("tail/")) {
-            if (object.sizeBytes() > 0 && TailKey.parseKey(object.key()) != null) {
-                events.addAll(readTailObject(cluster.getObjectFile(object.key()), object.key()));
+            TailKey key = TailKey.parseKey(object.key());
+            if (object.sizeBytes() > 0 && key != null) {
+                readTailObject(cluster.getObjectFile(object.key()), object.key())
+                        .ifPresent(objectsByStreamId.computeIfAbsent(key.streamId(), _ -> new ArrayList<>())::add);
             }
         }
+        objectsByStreamId.values().forEach(objects -> events.addAll(listStoredTails(objects)));
         for (var object : cluster.listObjects("data/")) {
             ObjectKeys.ParsedKey key = ObjectKeys.parseKey(object.key());
             if (key != null
@@ -105,21 +112,30 @@ final class SurvivingCopies {
         return events;
     }
 
-    private List<Event.StoredTail> readTailObject(Path file, String key) throws IOException {
+    private static Optional<TailObject> readTailObject(Path file, String key) throws IOException {
         try {
             byte[] content = Files.readAllBytes(file);
-            return TailObject.decodeIndex(Unpooled.wrappedBuffer(content), key, content.length).sections().stream()
-                    .map(TailSection::extent)
-                    .filter(extent -> partitionIndexes.containsKey(extent.partitionId()))
-                    .map(extent -> new Event.StoredTail(
-                            partitionIndexes.get(extent.partitionId()),
-                            timeNanos,
-                            extent.startOffset(),
-                            extent.end().endOffset()))
-                    .toList();
+            return Optional.of(TailObject.decodeIndex(Unpooled.wrappedBuffer(content), key, content.length));
         } catch (NoSuchFileException _) {
-            return List.of();
+            return Optional.empty();
         }
+    }
+
+    /** Omits the objects of one stream that follow a PUT which never arrived: the stream has confirmed none of them. */
+    private List<Event.StoredTail> listStoredTails(List<TailObject> objects) {
+        long endSequence = TailPosition.findCompleteSequence(
+                0, objects.stream().map(TailObject::position).toList());
+        return objects.stream()
+                .filter(object -> object.position().sequence() < endSequence)
+                .flatMap(object -> object.sections().stream())
+                .map(TailSection::extent)
+                .filter(extent -> partitionIndexes.containsKey(extent.partitionId()))
+                .map(extent -> new Event.StoredTail(
+                        partitionIndexes.get(extent.partitionId()),
+                        timeNanos,
+                        extent.startOffset(),
+                        extent.end().endOffset()))
+                .toList();
     }
 
     private List<Event> readRecords(int partitionIndex, SegmentReader reader, long startOffset) throws IOException {

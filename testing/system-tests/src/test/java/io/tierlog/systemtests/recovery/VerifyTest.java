@@ -77,7 +77,7 @@ class VerifyTest {
         byte[] content = Files.readAllBytes(cluster.getObjectFile(keys.get(1)));
         content[content.length - 1]++;
         Files.write(cluster.getObjectFile(keys.get(1)), content);
-        String unknownKey = keys.get(17).replaceFirst("/0(\\d+_)", "/7$1");
+        String unknownKey = keys.get(17).replaceFirst("/\\w/0(\\d+)/", "/7$1_");
         Files.move(cluster.getObjectFile(keys.get(17)), cluster.getObjectFile(unknownKey));
 
         JsonNode damaged =
