@@ -38,6 +38,10 @@ final class JobLauncher {
                 "-Xmx2g",
                 "-Djunit.jupiter.execution.timeout.default=10m",
                 "-D%s=%s".formatted(TestCluster.PARENT_DIRECTORY_PROPERTY, directory)));
+        if (!job.needsExclusiveCpus()) {
+            // Without continuous load, the optimizing compiler doubles the CPU time of the test's JVM.
+            command.add("-XX:TieredStopAtLevel=1");
+        }
         systemProperties.forEach((key, value) -> command.add("-D" + key + "=" + value));
         command.addAll(List.of(
                 JobWorker.class.getName(),
