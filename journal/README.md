@@ -52,6 +52,7 @@ Each file records one design decision or measurement: the problem, every option 
 - [cluster-time](cluster-time.md): Ages are measured in monotonic time alone.
 - [deletion-queue](deletion-queue.md): Objects enter the deletion queue when a metadata record is applied.
 - [reversible-deletion](reversible-deletion.md): Undelete, holds and purges.
+- [name-reuse](name-reuse.md): A topic continues above the offsets and leader epochs of the earlier topics of its name.
 - [audit-log](audit-log.md): Events are in the metadata log, and older ones move to objects.
 - [format-evolution](format-evolution.md): Added fields are marked, and one feature level gates all formats.
 - [security](security.md): Nodes share one secret; how clients log in and are authorized.

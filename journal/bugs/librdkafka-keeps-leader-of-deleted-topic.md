@@ -6,7 +6,7 @@
 - **Cause.** A new topic's partitions start at leader epoch 0, and the client ignores metadata with a lower epoch than it has cached for that name. Kafka was not compared.
 - **The same cause skipped records.** A developer (a model) showed that a running Java consumer kept its position if the new topic had passed it: it checks a position only after a higher leader epoch.
 - **Fix.** The partitions of a new topic, and those added later, start above the highest leader epoch of the deleted topics that had its name. Two places treat a generation's first epoch specially, and both only omit a wait for it.
-- **Tests.** `LeaderChangeIssuesTest.lowersNoLeaderEpochWhenATopicIsCreatedAgain` and `RecreatedTopicIssuesTest.deliversTheFirstRecordOnABroker` were expected failures.
+- **Tests.** `LeaderChangeIssuesTest.lowersNoLeaderEpochWhenATopicIsCreatedAgain` and `RecreatedTopicTest.deliversTheFirstRecordOnABroker` were expected failures.
 - **Cost.** The first commit of such a partition waits until the controllers have recorded its epoch, as after an election. Each creation of a topic or of partitions visits every topic once more. Neither was timed.
-- **What remains.** The metadata has no trace of a purged topic, so its successor starts at the first epoch; `deliversTheFirstRecordAfterAPurge` is expected to fail. Nor has it the former name of a topic that was undeleted under another one, as a tester of this fix showed; `lowersNoLeaderEpochWhenTheFormerNameOfAnUndeletedTopicIsUsed` is expected to fail, and no fix was attempted. An undelete has [its own fix](undeleted-topic-repeats-leader-epoch.md).
+- **What remained.** The metadata had no trace of a purged topic, nor of the former name of an undeleted one. [Retired names](../name-reuse.md) fixed that. An undelete has [its own fix](undeleted-topic-repeats-leader-epoch.md).
   Readers, KafkaJS and librdkafka before 2.1 use no epochs.

@@ -8,5 +8,4 @@
 - **Rejected.** Deciding by the metadata alone: its committed offset is only a lower bound, and a wrong `OFFSET_OUT_OF_RANGE` also makes consumers skip records.
 - **Tests.** `ReaderTest.deliversTheFirstRecordsOfARecreatedTopicToAnOpenConsumer` and `validatesAPositionWhenItsPartitionHasALeaderAgain` failed without the check. The tester's script now delivers all 150 records.
 - **Cost.** Each fetch with such a position waits for the leader, for at most 2 s.
-- **What remains.** A position that the new topic has reached before the consumer's next fetch is not recognized as the old topic's, since readers have no leader epochs. `deliversTheFirstRecordOfARecreatedTopicThatHasPassedThePosition` is expected to fail.
-- **On brokers.** A Java consumer skipped such records there too. That is [fixed](librdkafka-keeps-leader-of-deleted-topic.md), except after a purge.
+- **What remained.** A position that the new topic had reached before the next fetch was not recognized, until [offsets continued](../name-reuse.md) above those of the predecessor.

@@ -24,13 +24,15 @@ public record AssignmentSnapshot(
      * One topic with its partitions in index order.
      *
      * @param deletedEndOffsets for each partition, the end of the deleted records that its chain has passed, uploaded or not
+     * @param firstOffsets each partition's {@link RemoteLog#firstOffset}
      */
     public record TopicAssignment(
             UUID topicId,
             String name,
             TopicConfig config,
             List<PartitionState> partitions,
-            List<Long> deletedEndOffsets) {}
+            List<Long> deletedEndOffsets,
+            @AddedField List<Long> firstOffsets) {}
 
     public static AssignmentSnapshot fromImage(MetadataImage image) {
         return new AssignmentSnapshot(
@@ -49,6 +51,9 @@ public record AssignmentSnapshot(
                                 topic.partitions().stream()
                                         .map(Partition::remoteLog)
                                         .map(log -> Math.min(log.getObsoleteEndOffset(), log.endOffset()))
+                                        .toList(),
+                                topic.partitions().stream()
+                                        .map(partition -> partition.remoteLog().firstOffset())
                                         .toList()))
                         .toList(),
                 AssignmentOrigin.listUnconfirmedOrigins(image));

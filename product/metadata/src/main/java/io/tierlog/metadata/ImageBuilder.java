@@ -43,7 +43,13 @@ final class ImageBuilder extends ImageComponents {
             case MetadataRecord.TopicChanged changed ->
                 changeTopic(changed.topicId(), changed.name(), changed.config());
             case MetadataRecord.PartitionsAdded added ->
-                addPartitions(getTopic(added.topicId()), added.states(), added.reservedEndOffset());
+                addPartitions(
+                        getTopic(added.topicId()),
+                        added.states(),
+                        RemoteLog.createEmpty(added.firstOffset(), added.reservedEndOffset()));
+            case MetadataRecord.FirstOffsetRestored(PartitionId partitionId, long firstOffset) ->
+                changeRemoteLog(partitionId, log -> log.startChain(firstOffset));
+            case MetadataRecord.NameRetired(RetiredName name) -> retiredNames = name.addToNames(retiredNames);
             case MetadataRecord.TopicDeleted deleted -> deleteTopic(getTopic(deleted.topicId()));
             case MetadataRecord.TopicVisibilityChanged(UUID topicId, String name, long purgeTimeMs) -> {
                 firstTrackedProducerId = nextProducerId;
@@ -163,8 +169,7 @@ final class ImageBuilder extends ImageComponents {
         topics = topics.plus(topic.topicId(), topic);
     }
 
-    private void addPartitions(Topic topic, List<PartitionState> states, long reservedEndOffset) {
-        RemoteLog remoteLog = RemoteLog.createEmpty(reservedEndOffset);
+    private void addPartitions(Topic topic, List<PartitionState> states, RemoteLog remoteLog) {
         List<Partition> partitions =
                 states.stream().map(state -> new Partition(state, remoteLog)).toList();
         setPartitions(

@@ -22,6 +22,7 @@ public class ImageComponents {
     public TreePMap<Integer, BrokerRegistration> brokers = TreePMap.empty();
     public TreePMap<UUID, Topic> topics = TreePMap.empty();
     public TreePMap<String, UUID> topicIdsByName = TreePMap.empty();
+    public TreePMap<String, RetiredName> retiredNames = TreePMap.empty();
     public long nextProducerId;
     public long firstTrackedProducerId;
     public boolean remoteAckDefault;
@@ -46,6 +47,7 @@ public class ImageComponents {
         brokers = image.brokers();
         topics = image.topics();
         topicIdsByName = image.topicIdsByName();
+        retiredNames = image.retiredNames();
         nextProducerId = image.nextProducerId();
         firstTrackedProducerId = image.firstTrackedProducerId();
         remoteAckDefault = image.remoteAckDefault();
@@ -69,6 +71,7 @@ public class ImageComponents {
                 brokers,
                 topics,
                 topicIdsByName,
+                retiredNames,
                 nextProducerId,
                 firstTrackedProducerId,
                 remoteAckDefault,

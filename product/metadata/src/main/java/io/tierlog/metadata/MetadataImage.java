@@ -20,6 +20,7 @@ import org.pcollections.TreePMap;
  * @param featureLevel the version of the formats that nodes may write; see {@link FeatureLevels}
  * @param generation increases with each restore from the bucket
  * @param clusterTimeMs the time by which retention measures age; it never decreases
+ * @param retiredNames the former names of purged and renamed topics
  * @param unpublishedGaps the partitions that stay read-only until a snapshot with their newest gap is in the bucket
  * @param committedLogs what the leaders have reported. It is not part of {@link Partition}, whose changes reach every replica
  * @param restoreState null unless this generation began with a restore
@@ -37,6 +38,7 @@ public record MetadataImage(
         TreePMap<Integer, BrokerRegistration> brokers,
         TreePMap<UUID, Topic> topics,
         TreePMap<String, UUID> topicIdsByName,
+        TreePMap<String, RetiredName> retiredNames,
         long nextProducerId,
         long firstTrackedProducerId,
         boolean remoteAckDefault,

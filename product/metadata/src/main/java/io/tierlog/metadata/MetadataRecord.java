@@ -45,19 +45,26 @@ public sealed interface MetadataRecord {
     /** Creates a topic or replaces its name and settings. A new topic gets its partitions in the same entry. */
     record TopicChanged(UUID topicId, String name, TopicConfig config) implements MetadataRecord {}
 
-    /** Adds partitions with empty chains and the given {@link RemoteLog#reservedEndOffset}. */
+    /** Adds partitions with empty chains and the given {@link RemoteLog#firstOffset} and {@link RemoteLog#reservedEndOffset}. */
     record PartitionsAdded(
             UUID topicId,
             List<PartitionState> states,
+            @AddedField long firstOffset,
             @AddedField long reservedEndOffset) implements MetadataRecord {
         /** Adds partitions that existed before a restore, so that their reservations are unknown. */
         public PartitionsAdded(UUID topicId, List<PartitionState> states) {
-            this(topicId, states, RemoteLog.NO_RESERVATION);
+            this(topicId, states, 0, RemoteLog.NO_RESERVATION);
         }
     }
 
+    /** Sets {@link RemoteLog#firstOffset} of an empty chain that a restore has added, and starts the chain there. */
+    record FirstOffsetRestored(PartitionId partitionId, long firstOffset) implements MetadataRecord {}
+
     /** Hides a deleted topic under a {@link DeletedTopicName}, or with {@link Topic#NOT_DELETED} makes it visible again. */
     record TopicVisibilityChanged(UUID topicId, String name, long purgeTimeMs) implements MetadataRecord {}
+
+    /** Adds to {@link MetadataImage#retiredNames}. */
+    record NameRetired(RetiredName name) implements MetadataRecord {}
 
     /** Sets {@link Topic#minExpiryTimeMs}. */
     record ExpirySuspended(UUID topicId, long minExpiryTimeMs) implements MetadataRecord {}

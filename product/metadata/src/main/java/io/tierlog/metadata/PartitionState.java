@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param fullyUploaded every committed record is below {@link RemoteLog#endOffset}; while this is set or proposed, the
  *     leader does not advance the high watermark beyond that offset
  * @param resetEpoch a leader whose last epoch marker is below this epoch discards its log and starts at {@link
- *     RemoteLog#endOffset}; {@link LogPosition#NO_EPOCH} unless the partition has resumed from the remote history
+ *     RemoteLog#endOffset}; {@link LogPosition#NO_EPOCH} unless the partition has resumed from the remote history, or began above offset 0
  * @param restoreReportCount 0, except from a restore until its first election. The ISR in the snapshot may be outdated, so
  *     {@code eligibleReplicas} are then the surviving replicas, of which any this many include a complete one
  * @param suspendedDirectories directories that were eligible until their broker started with another one, or with an old

@@ -34,6 +34,7 @@ import org.jspecify.annotations.Nullable;
  *     gap has a record that was acknowledged with {@code remote.ack.enable}
  * @param savedProducers null unless the last object is deleted or hidden, and producers wrote shortly before that
  * @param deferredDeletions the objects that are deleted with their offsets, in addition to the entries of the chain
+ * @param firstOffset where the partition began: 0, or the {@link RetiredName#nextOffset} of its topic's name
  */
 public record RemoteLog(
         long logStartOffset,
@@ -54,7 +55,8 @@ public record RemoteLog(
         @AddedField long lostEndOffset,
         @AddedField long lostUploadEndOffset,
         @AddedField @Nullable SavedProducers savedProducers,
-        @AddedField List<DeferredDeletion> deferredDeletions) {
+        @AddedField List<DeferredDeletion> deferredDeletions,
+        @AddedField long firstOffset) {
     /** The reservation after a restore, whose snapshot may lack the latest one, and in metadata of 0.1.0. */
     public static final long NO_RESERVATION = 0;
 
@@ -78,9 +80,12 @@ public record RemoteLog(
         return pages.isEmpty() ? 0 : pages.getLast().endOffset();
     }
 
-    /** Returns the chain of a new partition, whose leader may assign the offsets below {@code reservedEndOffset}. */
-    public static RemoteLog createEmpty(long reservedEndOffset) {
-        return EMPTY.withChanges(log -> log.reservedEndOffset = reservedEndOffset);
+    /** Returns the chain of a new partition, whose leader may assign the offsets {@code [firstOffset, reservedEndOffset)}. */
+    public static RemoteLog createEmpty(long firstOffset, long reservedEndOffset) {
+        return EMPTY.withChanges(log -> {
+            log.startChain(firstOffset);
+            log.reservedEndOffset = reservedEndOffset;
+        });
     }
 
     /** Returns the exclusive limit of the offsets that any leader has assigned or may assign. */
@@ -147,9 +152,14 @@ public record RemoteLog(
         return previousOffset;
     }
 
-    /** Returns the first offset at or after {@code offset} that is not inside a gap. */
+    /** Returns {@link #firstOffset} for a position in an earlier topic of the same name, and otherwise {@code offset}. */
+    public long skipPredecessors(long offset) {
+        return offset < 0 ? offset : Math.max(offset, firstOffset);
+    }
+
+    /** Returns the first offset at or after {@code offset} that is neither inside a gap nor below {@link #firstOffset}. */
     public long skipGaps(long offset) {
-        long nextOffset = offset;
+        long nextOffset = skipPredecessors(offset);
         for (OffsetRange gap : gaps) {
             if (gap.containsOffset(nextOffset)) {
                 nextOffset = gap.endOffset();

@@ -29,6 +29,7 @@ public class RemoteLogComponents {
     public long lostUploadEndOffset;
     public @Nullable SavedProducers savedProducers;
     public List<DeferredDeletion> deferredDeletions = List.of();
+    public long firstOffset;
 
     /** Starts with the components of {@link RemoteLog#EMPTY}. */
     public RemoteLogComponents() {}
@@ -53,6 +54,14 @@ public class RemoteLogComponents {
         lostUploadEndOffset = log.lostUploadEndOffset();
         savedProducers = log.savedProducers();
         deferredDeletions = log.deferredDeletions();
+        firstOffset = log.firstOffset();
+    }
+
+    /** Makes an empty chain begin at {@code offset}. */
+    void startChain(long offset) {
+        firstOffset = offset;
+        logStartOffset = offset;
+        endOffset = offset;
     }
 
     public RemoteLog buildRemoteLog() {
@@ -75,6 +84,7 @@ public class RemoteLogComponents {
                 lostEndOffset,
                 lostUploadEndOffset,
                 savedProducers,
-                deferredDeletions);
+                deferredDeletions,
+                firstOffset);
     }
 }

@@ -31,7 +31,7 @@ import org.apache.kafka.common.requests.RequestHeader;
 
 /**
  * Asks the leaders about the positions of a reader's consumers that are above every offset in the metadata. Such a position may
- * belong to a deleted topic of the same name, and waiting there would skip records. Owned by one event loop.
+ * belong to another topic that had the name before an undelete, and waiting there would skip records. Owned by one event loop.
  */
 final class ReaderPositionCheck implements PositionCheck {
     /** The other partitions of the fetch wait this long for a frozen leader. */

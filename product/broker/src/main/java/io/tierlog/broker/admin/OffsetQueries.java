@@ -121,7 +121,9 @@ public final class OffsetQueries {
             request.completeRequest(describeOffset(partition, Math.max(earliestOffset, records.getLocalStartOffset())));
         } else if (timestamp == ListOffsetsRequest.LATEST_TIERED_TIMESTAMP) {
             request.completeRequest(
-                    remoteLog.endOffset() == 0 ? NO_OFFSET : describeOffset(partition, remoteLog.endOffset() - 1));
+                    remoteLog.endOffset() == remoteLog.firstOffset()
+                            ? NO_OFFSET
+                            : describeOffset(partition, remoteLog.endOffset() - 1));
         } else if (timestamp == ListOffsetsRequest.EARLIEST_PENDING_UPLOAD_TIMESTAMP) {
             request.completeRequest(describeOffset(partition, Math.max(earliestOffset, remoteLog.endOffset())));
         } else {

@@ -156,7 +156,8 @@ final class PartitionFetcher implements ServedPartition.Watcher, OffsetReader {
             addError(result, Errors.NOT_LEADER_OR_FOLLOWER);
             return true;
         }
-        if (position.fetchOffset() < current.getRemoteLog().logStartOffset()) {
+        if (current.getRemoteLog().skipPredecessors(position.fetchOffset())
+                < current.getRemoteLog().logStartOffset()) {
             return evaluateOffsetBelowLog(current, result);
         }
         if (leadership != null
@@ -317,7 +318,8 @@ final class PartitionFetcher implements ServedPartition.Watcher, OffsetReader {
 
     /** A removed offset is out of range for good. A hidden one may have been undeleted since this replica left the ISR. */
     private boolean evaluateOffsetBelowLog(ServedPartition current, ShardFetchResult result) {
-        if (position.fetchOffset() >= current.getRemoteLog().getRetainedStartOffset()) {
+        if (current.getRemoteLog().skipPredecessors(position.fetchOffset())
+                >= current.getRemoteLog().getRetainedStartOffset()) {
             current.checkNotIsolated();
             return proveOutOfRange(current, result, true);
         }

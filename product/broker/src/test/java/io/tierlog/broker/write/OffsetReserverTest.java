@@ -16,7 +16,7 @@ class OffsetReserverTest {
     private long nowNanos;
     private long reservedEndOffset = MIN_COUNT;
     private final OffsetReserver reserver =
-            new OffsetReserver(new FakeClock(), () -> RemoteLog.createEmpty(reservedEndOffset), requests::add, 0);
+            new OffsetReserver(new FakeClock(), () -> RemoteLog.createEmpty(0, reservedEndOffset), requests::add, 0);
 
     @Test
     void refusesOffsetsAboveTheReservationUntilTheMetadataExtendsIt() {

@@ -15,6 +15,7 @@ import io.tierlog.metadata.MetadataRecord.QuotasChanged;
 import io.tierlog.metadata.MetadataRecord.ScramCredentialChanged;
 import io.tierlog.metadata.PendingDeletion;
 import io.tierlog.metadata.RestoreState;
+import io.tierlog.metadata.RetiredName;
 import io.tierlog.metadata.TailStreams;
 import io.tierlog.metadata.Topic;
 import io.tierlog.metadata.access.AccessControl;
@@ -37,6 +38,7 @@ record Snapshot(
         long clusterTimeMs,
         List<BrokerRegistration> brokers,
         List<Topic> topics,
+        @AddedField List<RetiredName> retiredNames,
         long nextProducerId,
         @AddedField long firstTrackedProducerId,
         @AddedField boolean remoteAckDefault,
@@ -67,6 +69,7 @@ record Snapshot(
                 image.clusterTimeMs(),
                 List.copyOf(image.brokers().values()),
                 List.copyOf(image.topics().values()),
+                List.copyOf(image.retiredNames().values()),
                 image.nextProducerId(),
                 image.firstTrackedProducerId(),
                 image.remoteAckDefault(),
@@ -109,6 +112,7 @@ record Snapshot(
                 topics.stream()
                         .filter(topic -> !topic.isDeleted())
                         .collect(TreePMap.toTreePMap(Topic::name, Topic::topicId)),
+                retiredNames.stream().collect(TreePMap.toTreePMap(RetiredName::name, retired -> retired)),
                 nextProducerId,
                 firstTrackedProducerId,
                 remoteAckDefault,

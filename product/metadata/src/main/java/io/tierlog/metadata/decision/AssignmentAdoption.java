@@ -33,6 +33,7 @@ final class AssignmentAdoption {
 
     private final PendingEntry entry;
     private final Elections elections;
+    private final DetachedSegments detachedSegments;
 
     /** The partitions whose assignment in the image is later than the one in the snapshot. */
     private final Set<PartitionId> laterPartitions = new HashSet<>();
@@ -40,7 +41,8 @@ final class AssignmentAdoption {
     /** The topics that an operator has deleted or undeleted in a later generation than that of the snapshot. */
     private final Set<UUID> laterNameIds = new HashSet<>();
 
-    AssignmentAdoption(PendingEntry entry, Elections elections) {
+    AssignmentAdoption(PendingEntry entry, Elections elections, DetachedSegments detachedSegments) {
+        this.detachedSegments = detachedSegments;
         this.entry = entry;
         this.elections = elections;
     }
@@ -79,6 +81,7 @@ final class AssignmentAdoption {
         });
         topics.forEach(this::releaseOutdatedName);
         topics.forEach(topic -> adoptTopic(topic, changedStates));
+        topics.forEach(this::adoptFirstOffsets);
         topics.stream()
                 .filter(topic -> !TopicPolicy.selectPolicy(topic.name()).internal())
                 .forEach(this::adoptDeletions);
@@ -169,6 +172,20 @@ final class AssignmentAdoption {
         }
         if (!addedStates.isEmpty()) {
             entry.addRecord(new MetadataRecord.PartitionsAdded(topicId, addedStates));
+        }
+    }
+
+    /** A partition that the snapshot lacks starts at 0, so the offsets of its name's earlier topics would count as lost. */
+    private void adoptFirstOffsets(TopicAssignment assignment) {
+        for (int index = 0; index < assignment.firstOffsets().size(); index++) {
+            PartitionId partitionId = new PartitionId(assignment.topicId(), index);
+            long firstOffset = assignment.firstOffsets().get(index);
+            if (firstOffset > 0
+                    && isUnused(partitionId)
+                    && entry.requirePartition(partitionId).remoteLog().endOffset() == 0) {
+                entry.addRecord(new MetadataRecord.FirstOffsetRestored(partitionId, firstOffset));
+                detachedSegments.attachContiguousSegments(partitionId);
+            }
         }
     }
 

@@ -10,6 +10,7 @@ import io.tierlog.metadata.PartitionState;
 import io.tierlog.metadata.PreviousRetention;
 import io.tierlog.metadata.RemoteLog;
 import io.tierlog.metadata.RetentionLimits;
+import io.tierlog.metadata.RetiredName;
 import io.tierlog.metadata.SavedProducers;
 import io.tierlog.metadata.Topic;
 import io.tierlog.metadata.TopicConfig;
@@ -21,6 +22,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.UUID;
 import org.apache.kafka.common.protocol.Errors;
@@ -77,24 +79,29 @@ final class DeletionDecisions {
         entry.addRecord(new MetadataRecord.TopicVisibilityChanged(topic.topicId(), name, Topic.NOT_DELETED));
         suspendExpiry(topic);
         if (!name.equals(topic.getOriginalName())) {
+            retireName(topic);
             startNewSequences(topic);
         }
-        raiseLeaderEpochs(entry.requireTopic(topic.topicId()), selectLeaderEpoch(name));
+        raiseLeaderEpochs(
+                entry.requireTopic(topic.topicId()),
+                selectLeaderEpoch(RetiredName.findPredecessors(entry.getImage(), name)));
         recordNameReuse(name);
     }
 
     /**
-     * Returns a leader epoch above those of the deleted topics that had {@code name}. Clients keep epochs by name: they ignore a
+     * Returns a leader epoch above those of {@code predecessors}. Clients keep epochs by name: they ignore a
      * leader with a lower one, and check their position only after a higher one.
      */
-    int selectLeaderEpoch(String name) {
+    int selectLeaderEpoch(Optional<RetiredName> predecessors) {
         int generation = entry.getImage().generation();
-        return entry.getImage().topics().values().stream()
-                .filter(topic -> topic.isDeleted() && topic.getOriginalName().equals(name))
-                .flatMap(topic -> topic.partitions().stream())
-                .mapToInt(partition -> partition.state().leaderEpoch() + 1)
+        return predecessors
+                .map(RetiredName::nextLeaderEpoch)
                 .filter(leaderEpoch -> PartitionState.getGeneration(leaderEpoch) == generation)
-                .reduce(PartitionState.getFirstLeaderEpoch(generation), Math::max);
+                .orElse(PartitionState.getFirstLeaderEpoch(generation));
+    }
+
+    private void retireName(Topic topic) {
+        entry.addRecord(new MetadataRecord.NameRetired(RetiredName.fromTopic(topic, entry.getCurrentTimeMs())));
     }
 
     private void raiseLeaderEpochs(Topic topic, int minLeaderEpoch) {
@@ -362,6 +369,7 @@ final class DeletionDecisions {
     }
 
     private void removeTopic(Topic topic) {
+        retireName(topic);
         entry.addRecord(new MetadataRecord.TopicDeleted(topic.topicId()));
         entry.getInputs().logReports().removeTopic(topic.topicId());
     }

@@ -119,7 +119,7 @@ public final class EntryBuilder {
 
     /** Adopts the assignments that a broker has stored, if the image was restored from older ones. It precedes the registration. */
     public void adoptAssignments(AssignmentSnapshot snapshot) {
-        new AssignmentAdoption(entry, elections).adoptAssignments(snapshot);
+        new AssignmentAdoption(entry, elections, detachedSegments).adoptAssignments(snapshot);
     }
 
     /** Records the committed offsets that the leaders have reported since the previous call. */

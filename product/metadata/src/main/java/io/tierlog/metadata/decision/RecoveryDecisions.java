@@ -207,14 +207,16 @@ final class RecoveryDecisions {
 
     /**
      * Starts the partitions from {@code firstIndex} on above a gap, if a restore may have missed earlier partitions with their
-     * ids. Those had no uploaded segment, so their offsets began at 0.
+     * ids. Those had no uploaded segment, so their offsets began at the first offset.
      */
     void skipOffsetsOfLostPartitions(UUID topicId, int firstIndex) {
         RestoreState restore = entry.getImage().restoreState();
         List<Partition> partitions = entry.requireTopic(topicId).partitions();
         for (int index = firstIndex; restore != null && index < partitions.size(); index++) {
             if (restore.mayLackPartition(topicId)) {
-                recordGap(new PartitionId(topicId, index), PartitionState.OFFSET_CEILING_DISTANCE);
+                recordGap(
+                        new PartitionId(topicId, index),
+                        partitions.get(index).remoteLog().firstOffset() + PartitionState.OFFSET_CEILING_DISTANCE);
             }
         }
     }

@@ -8,13 +8,12 @@ import io.tierlog.metadata.BrokerRegistration;
 import io.tierlog.metadata.MetadataImage;
 import io.tierlog.metadata.MetadataLimits;
 import io.tierlog.metadata.MetadataRecord;
-import io.tierlog.metadata.Partition;
 import io.tierlog.metadata.PartitionState;
 import io.tierlog.metadata.ReadAhead;
 import io.tierlog.metadata.RemoteLog;
+import io.tierlog.metadata.RetiredName;
 import io.tierlog.metadata.Topic;
 import io.tierlog.metadata.TopicConfig;
-import io.tierlog.metadata.TopicPolicy;
 import io.tierlog.metadata.rpc.ControllerRequest.AlterTopicSettings;
 import io.tierlog.metadata.rpc.ControllerRequest.CreatePartitions;
 import io.tierlog.metadata.rpc.ControllerRequest.CreateTopic;
@@ -22,6 +21,7 @@ import io.tierlog.metadata.rpc.ControllerRequest.CreatedTopic;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.random.RandomGenerator;
@@ -70,14 +70,14 @@ final class TopicDecisions {
             throw new RequestException(
                     Errors.INVALID_PARTITIONS, "The number of partitions must be positive, but is " + partitionCount);
         }
-        List<PartitionState> states =
-                createStates(request.name(), config, List.of(), partitionCount, replicationFactor, assignments);
-        UUID topicId = createTopicId();
+        Topic topic = new Topic(createTopicId(), request.name(), config, List.of());
+        MetadataRecord.PartitionsAdded partitions =
+                planPartitions(topic, partitionCount, replicationFactor, assignments);
+        UUID topicId = topic.topicId();
         settingsBudget.applyChange(null, config, request.validateOnly(), () -> {
             deletions.recordNameReuse(request.name());
             entry.addRecord(new MetadataRecord.TopicChanged(topicId, request.name(), config));
-            entry.addRecord(new MetadataRecord.PartitionsAdded(topicId, states, RemoteLog.MIN_RESERVED_OFFSET_COUNT));
-            updateLoad(states);
+            addPartitions(partitions);
         });
         return new CreatedTopic(topicId, partitionCount, replicationFactor, config.explicitSettings());
     }
@@ -97,17 +97,10 @@ final class TopicDecisions {
                     "Topic '%s' has %d partitions, so %d would not be an increase"
                             .formatted(topic.name(), currentCount, request.partitionCount()));
         }
-        List<PartitionState> states = createStates(
-                topic.name(),
-                topic.config(),
-                topic.partitions(),
-                request.partitionCount() - currentCount,
-                topic.getReplicationFactor(),
-                request.assignments());
+        MetadataRecord.PartitionsAdded partitions = planPartitions(
+                topic, request.partitionCount() - currentCount, topic.getReplicationFactor(), request.assignments());
         if (!request.validateOnly()) {
-            entry.addRecord(
-                    new MetadataRecord.PartitionsAdded(topic.topicId(), states, RemoteLog.MIN_RESERVED_OFFSET_COUNT));
-            updateLoad(states);
+            addPartitions(partitions);
         }
     }
 
@@ -148,13 +141,8 @@ final class TopicDecisions {
         deletions.deleteTopic(topic);
     }
 
-    private List<PartitionState> createStates(
-            String name,
-            TopicConfig config,
-            List<Partition> existingPartitions,
-            int addedCount,
-            int replicationFactor,
-            List<List<Integer>> assignments) {
+    private MetadataRecord.PartitionsAdded planPartitions(
+            Topic topic, int addedCount, int replicationFactor, List<List<Integer>> assignments) {
         if (assignments.isEmpty()) {
             validateReplicationFactor(replicationFactor);
         } else {
@@ -166,8 +154,7 @@ final class TopicDecisions {
         int maxPartitionCount = MetadataLimits.computeMaxPartitionCount(entry.getImage());
         int maxReplicaCount = MetadataLimits.computeMaxReplicaCount(entry.getImage());
         // Otherwise a cluster at its limit could have no consumer group.
-        if (!TopicPolicy.selectPolicy(name).internal()
-                && (partitionCount > maxPartitionCount || replicaCount > maxReplicaCount)) {
+        if (!topic.getPolicy().internal() && (partitionCount > maxPartitionCount || replicaCount > maxReplicaCount)) {
             throw new RequestException(
                     Errors.POLICY_VIOLATION,
                     "With %d more partitions the cluster would have %d partitions and %d replicas; the limits are %d and %d. Deleted topics count until they are purged%s"
@@ -179,14 +166,20 @@ final class TopicDecisions {
                                     maxReplicaCount,
                                     MetadataLimits.describeHeapLimit(entry.getImage())));
         }
-        int leaderEpoch = deletions.selectLeaderEpoch(name);
-        return (assignments.isEmpty()
-                        ? new ReplicaPlacer(entry.getImage(), load, existingPartitions)
+        Optional<RetiredName> predecessors = RetiredName.findPredecessors(entry.getImage(), topic.name());
+        int leaderEpoch = deletions.selectLeaderEpoch(predecessors);
+        long firstOffset = predecessors.map(RetiredName::nextOffset).orElse(0L);
+        // An empty log is complete until its leader has moved it to firstOffset.
+        int resetEpoch = firstOffset == 0 ? LogPosition.NO_EPOCH : leaderEpoch;
+        List<PartitionState> states = (assignments.isEmpty()
+                        ? new ReplicaPlacer(entry.getImage(), load, topic.partitions())
                                 .placeReplicas(addedCount, replicationFactor)
                         : assignments)
                 .stream()
-                        .map(replicas -> createState(replicas, config, leaderEpoch))
+                        .map(replicas -> createState(replicas, topic.config(), leaderEpoch, resetEpoch))
                         .toList();
+        return new MetadataRecord.PartitionsAdded(
+                topic.topicId(), states, firstOffset, Math.addExact(firstOffset, RemoteLog.MIN_RESERVED_OFFSET_COUNT));
     }
 
     @SuppressWarnings("ReferenceEquality") // Unchanged parts of an image keep their identity.
@@ -198,10 +191,11 @@ final class TopicDecisions {
         return cachedLoad;
     }
 
-    /** Requires that {@code addedStates} are the only change of partitions since {@link #obtainLoad}. */
-    private void updateLoad(List<PartitionState> addedStates) {
+    /** Requires that no partition has changed since {@link #obtainLoad}. */
+    private void addPartitions(MetadataRecord.PartitionsAdded partitions) {
+        entry.addRecord(partitions);
         ClusterLoad load = Objects.requireNonNull(cachedLoad);
-        addedStates.forEach(state -> load.addPartition(state.replicas()));
+        partitions.states().forEach(state -> load.addPartition(state.replicas()));
         cachedTopics = entry.getImage().topics();
     }
 
@@ -243,7 +237,7 @@ final class TopicDecisions {
         }
     }
 
-    private PartitionState createState(List<Integer> replicas, TopicConfig config, int leaderEpoch) {
+    private PartitionState createState(List<Integer> replicas, TopicConfig config, int leaderEpoch, int resetEpoch) {
         List<Integer> isr = entry.filterActiveBrokers(replicas);
         int minIsrSize = Math.min(config.minIsrSize(), replicas.size());
         // Nothing is committed below the minimum, so an empty replica holds every committed record.
@@ -261,7 +255,7 @@ final class TopicDecisions {
                 minIsrSize,
                 false,
                 false,
-                LogPosition.NO_EPOCH,
+                resetEpoch,
                 0,
                 List.of(),
                 null,

@@ -213,7 +213,8 @@ class SurvivingCopiesTest {
         String name = cluster.image.getTopic(partition.topicId()).name();
         cluster.sendRequest(new ControllerRequest.DeleteTopic(partition.topicId()));
         PartitionId successor = new PartitionId(cluster.createTopic(name, 3, 3).topicId(), 1);
-        RemoteSegment segment = cluster.uploadSegment(successor, 40);
+        long endOffset = cluster.getRemoteLog(successor).firstOffset() + 40;
+        RemoteSegment segment = cluster.uploadSegment(successor, endOffset);
         AssignmentSnapshot stored = AssignmentSnapshot.fromImage(cluster.image);
 
         restoreSnapshot(snapshot, Map.of(successor, List.of(segment)));
@@ -227,7 +228,7 @@ class SurvivingCopiesTest {
 
         assertThat(cluster.image.topicIdsByName()).containsExactly(Map.entry(name, successor.topicId()));
         assertThat(cluster.image.getTopic(name).partitions()).hasSize(3);
-        assertThat(cluster.getRemoteLog(successor).endOffset()).isEqualTo(40);
+        assertThat(cluster.getRemoteLog(successor).endOffset()).isEqualTo(endOffset);
         assertThat(cluster.getState(successor).eligibleReplicas()).hasSize(3);
     }
 

@@ -57,6 +57,13 @@ public final class ProducerCodec {
                 .encodeSnapshot(ProducerTable.MAX_BATCH_COUNT);
     }
 
+    /** Returns the state of a log without earlier batches. With an empty array instead, a reset above offset 0 takes their state for lost. */
+    public static byte[] encodeInitialSnapshot() {
+        return new ProducerTable()
+                .takeSnapshot(Long.MAX_VALUE, Long.MAX_VALUE)
+                .encodeSnapshot(ProducerTable.MAX_BATCH_COUNT);
+    }
+
     /** Returns the part of {@code snapshot} below {@code endOffset}, without open transactions. Its batches must be committed. */
     public static byte[] cutSnapshot(byte[] snapshot, long endOffset) throws IOException {
         return decodeSnapshot(snapshot)

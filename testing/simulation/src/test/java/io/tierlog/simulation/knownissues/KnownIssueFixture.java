@@ -218,12 +218,16 @@ abstract class KnownIssueFixture {
         return tryProduceBatch(partitionId, createBatch(value)).orElseThrow();
     }
 
-    /** Returns the values by offset that a consumer gets from offset 0 on, until ten consecutive fetches return no record. */
     NavigableMap<Long, String> consumeValues(PartitionId partitionId) {
+        return consumeValues(partitionId, 0);
+    }
+
+    /** Returns the values by offset that a consumer gets from {@code startOffset} on, until ten consecutive fetches return no record. */
+    NavigableMap<Long, String> consumeValues(PartitionId partitionId, long startOffset) {
         NavigableMap<Long, String> values = new TreeMap<>();
         int emptyFetchCount = 0;
         while (emptyFetchCount < 10) {
-            long offset = values.isEmpty() ? 0 : values.lastKey() + 1;
+            long offset = values.isEmpty() ? startOffset : values.lastKey() + 1;
             Map<Long, String> fetched =
                     cluster.awaitLeaderCall(partitionId, service -> fetchValues(service, partitionId, offset, ""));
             values.putAll(fetched);

@@ -88,7 +88,6 @@ class LeaderChangeIssuesTest extends KnownIssueFixture {
     }
 
     @Test
-    @ExpectedFailure("The metadata lacks the former name of a topic that was undeleted under another one")
     void lowersNoLeaderEpochWhenTheFormerNameOfAnUndeletedTopicIsUsed() {
         killBrokers(List.of(1));
         produceValue(orders, "second");
@@ -100,11 +99,10 @@ class LeaderChangeIssuesTest extends KnownIssueFixture {
         int leaderEpoch =
                 getState(createTopic("orders", LAST_BROKERS, REMOTE_ACK)).leaderEpoch();
 
-        assertPromise(() -> assertThat(leaderEpoch).isGreaterThan(previousEpoch));
+        assertThat(leaderEpoch).isGreaterThan(previousEpoch);
     }
 
     @Test
-    @ExpectedFailure("The metadata lacks the leader epochs of a purged topic, which a re-creation has raised")
     void lowersNoLeaderEpochWhenARecreatedTopicIsPurgedAndCreatedAgain() {
         sendToController(new ControllerRequest.DeleteTopic(orders.topicId()));
         PartitionId successor = createTopic("orders", LAST_BROKERS, REMOTE_ACK);
@@ -116,7 +114,7 @@ class LeaderChangeIssuesTest extends KnownIssueFixture {
         int leaderEpoch =
                 getState(createTopic("orders", LAST_BROKERS, REMOTE_ACK)).leaderEpoch();
 
-        assertPromise(() -> assertThat(leaderEpoch).isGreaterThanOrEqualTo(previousEpoch));
+        assertThat(leaderEpoch).isGreaterThan(previousEpoch);
     }
 
     @Test

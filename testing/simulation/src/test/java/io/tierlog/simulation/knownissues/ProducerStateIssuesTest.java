@@ -108,8 +108,9 @@ class ProducerStateIssuesTest extends KnownIssueFixture {
 
         assertThat(sendTwiceAfterRefusal(first, second)).containsOnly(Errors.LEADER_NOT_AVAILABLE);
 
-        assertThat(tryProduceBatch(orders, first)).contains(0L);
-        assertThat(tryProduceBatch(orders, second)).contains(1L);
+        long firstOffset = getRemoteLog(orders).firstOffset();
+        assertThat(tryProduceBatch(orders, first)).contains(firstOffset);
+        assertThat(tryProduceBatch(orders, second)).contains(firstOffset + 1);
     }
 
     @Test

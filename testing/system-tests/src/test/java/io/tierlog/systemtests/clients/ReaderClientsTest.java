@@ -60,7 +60,9 @@ class ReaderClientsTest {
             assertThat(readers.readValues(new TopicPartition(TOPIC, index))).hasSize(RECORDS_PER_WRITE);
         }
         expectedRecords.addAll(writeRecords(clients, "later"));
-        assertThat(expectedRecords.getLast().offset()).isGreaterThan(1L << 24);
+        assertThat(expectedRecords.getLast().offset()
+                        - expectedRecords.getFirst().offset())
+                .isGreaterThan(1L << 23);
         expectedRecords.sort(Comparator.comparingInt(PrintedRecord::partition));
         // Spark and Sarama need the latest offset, which a reader knows without a leader only after the flush of a full
         // stop.
@@ -196,7 +198,8 @@ class ReaderClientsTest {
         clients.waitForPartitions(
                 TOPIC,
                 "lost its first segment",
-                partition -> partition.metadata().logStartOffset() == RECORDS_PER_WRITE);
+                partition -> partition.metadata().logStartOffset()
+                        == records.getFirst().offset());
         setRetentionBytes(clients, -1);
         return records;
     }

@@ -138,7 +138,9 @@ class UnknownProducerTest {
             Conditions.waitUntil(
                     client + " has written its records",
                     () -> !producers.get(client).isAlive()
-                            || clients.getOffset(partition, OffsetSpec.latest()) >= expectedValues.size());
+                            || clients.getOffset(partition, OffsetSpec.latest())
+                                            - clients.getOffset(partition, OffsetSpec.earliest())
+                                    >= expectedValues.size());
             assertThat(clients.readValues(partition))
                     .as("%s, which printed: %s", client, Files.readString(getOutputFile(client)))
                     .isEqualTo(expectedValues);

@@ -385,22 +385,17 @@ class ReaderTest {
     }
 
     @Test
-    @ExpectedFailure(
-            value = "A reader accepts a position of a deleted topic that its successor has reached",
-            timingDependent = true)
     void deliversTheFirstRecordOfARecreatedTopicThatHasPassedThePosition() throws Exception {
         TopicPartition partition = createTopic("overtaken", "old-0");
         try (var consumer = readers.createConsumer(
-                Map.of("fetch.max.wait.ms", 100, "auto.offset.reset", "earliest", "max.poll.records", 1))) {
+                Map.of("fetch.max.wait.ms", 100, "auto.offset.reset", "latest", "max.poll.records", 1))) {
             consumer.assign(List.of(partition));
+            consumer.seek(partition, 0);
             assertThat(pollValues(consumer, 1)).hasSize(1);
 
             clients.getAdmin().deleteTopics(List.of(partition.topic())).all().get();
             createTopic(partition.topic(), "new-0", "new-1");
-            List<String> values = pollValues(consumer, 1);
-
-            assertThat(values).hasSize(1);
-            assertPromise(() -> assertThat(values).containsExactly("new-0"));
+            assertThat(pollValues(consumer, 2)).containsExactly("new-0", "new-1");
         }
     }
 

@@ -1,9 +1,7 @@
 package io.tierlog.systemtests.scenarios;
 
-import static io.tierlog.simulatedio.ExpectedFailures.assertPromise;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tierlog.simulatedio.ExpectedFailure;
 import io.tierlog.systemtests.harness.Conditions;
 import io.tierlog.systemtests.harness.TestClients;
 import io.tierlog.systemtests.harness.TestCluster;
@@ -19,7 +17,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
 /** A topic is created again, and passes the position of an open consumer before its next poll. */
-class RecreatedTopicIssuesTest {
+class RecreatedTopicTest {
     @RegisterExtension
     static final TestCluster CLUSTER = new TestCluster().setControllerCount(1).setBrokerCount(1);
 
@@ -36,21 +34,16 @@ class RecreatedTopicIssuesTest {
     }
 
     @Test
-    @ExpectedFailure(
-            value =
-                    "The successor of a purged topic repeats its leader epochs, so a position in that topic seems valid",
-            timingDependent = true)
     void deliversTheFirstRecordAfterAPurge() throws Exception {
-        List<String> values = consumeRecreatedTopic("purged", true);
-
-        assertPromise(() -> assertThat(values).containsExactly("new-0", "last"));
+        assertThat(consumeRecreatedTopic("purged", true)).containsExactly("new-0", "last");
     }
 
     private static List<String> consumeRecreatedTopic(String topic, boolean purges) throws Exception {
         TopicPartition partition = new TopicPartition(topic, 0);
         createTopic(partition, List.of("last"));
-        try (var consumer = clients.createConsumer(Map.of("fetch.max.wait.ms", 100, "auto.offset.reset", "earliest"))) {
+        try (var consumer = clients.createConsumer(Map.of("fetch.max.wait.ms", 100, "auto.offset.reset", "none"))) {
             consumer.assign(List.of(partition));
+            consumer.seek(partition, 0);
             assertThat(pollToLastValue(consumer)).hasSize(1);
             clients.getAdmin().deleteTopics(List.of(topic)).all().get();
             if (purges) {
