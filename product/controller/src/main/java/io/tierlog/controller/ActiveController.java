@@ -114,7 +114,7 @@ final class ActiveController implements BucketJobs.Host {
         this.config = config;
         this.loop = new ScopedLoop(controllerLoop);
         this.detector = new FailureDetector(config, runningClock, this::getImage);
-        this.recentChanges = new RecentChanges(owner.getLastChangeTimeMs());
+        this.recentChanges = new RecentChanges(environment.clock(), owner.getLastChangeTimeMs());
         this.readers = new ReaderRegistry(runningClock);
         this.propagation = new PropagationBarrier(detector, runningClock, this::getImage);
         this.registrationGuard = new RegistrationGuard(config, detector, this::getImage, loop);
@@ -272,12 +272,12 @@ final class ActiveController implements BucketJobs.Host {
                                 session,
                                 ProposalPriority.FAILOVER,
                                 entry -> decideRegistration(entry, session, register)));
-            case BrokerMessage.Request(long requestId, ControllerRequest.ReportCommittedLogs report) -> {
+            case BrokerMessage.Request(long requestId, ControllerRequest.ReportCommittedLogs report, long _) -> {
                 // The reports of all brokers share the entry of the next tick.
                 logReports.addCommittedLogs(report);
                 confirmReport(session, requestId);
             }
-            case BrokerMessage.Request(long requestId, ControllerRequest.ReportLog report)
+            case BrokerMessage.Request(long requestId, ControllerRequest.ReportLog report, long _)
             when logReports.containsReport(report) -> {
                 repeatedReports.submitReport(report);
                 confirmReport(session, requestId);
@@ -447,7 +447,7 @@ final class ActiveController implements BucketJobs.Host {
     private Runnable decideRequest(EntryBuilder entry, BrokerSession session, BrokerMessage.Request request) {
         try {
             Object result = recentChanges.decideRequest(
-                    entry.getImage(), request.request(), () -> entry.decideRequest(request.request()));
+                    entry.getImage(), request, () -> entry.decideRequest(request.request()));
             if (request.request() instanceof ControllerRequest.ResignLeadership) {
                 // Otherwise the partition would return to its preferred replica with the next tick.
                 periodicDecisions.recordBrokerChange();

@@ -2,6 +2,7 @@ package io.tierlog.controller;
 
 import io.tierlog.common.PartitionId;
 import io.tierlog.common.RequestException;
+import io.tierlog.common.io.Clock;
 import io.tierlog.metadata.MetadataImage;
 import io.tierlog.metadata.Topic;
 import io.tierlog.metadata.access.AclEntry;
@@ -9,12 +10,14 @@ import io.tierlog.metadata.access.AclFilter;
 import io.tierlog.metadata.rpc.ChangeOrigin.Arrival;
 import io.tierlog.metadata.rpc.ChangedResource;
 import io.tierlog.metadata.rpc.ControllerRequest;
+import io.tierlog.metadata.wire.BrokerMessage;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
 import java.util.UUID;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.apache.kafka.common.acl.AclBinding;
 import org.apache.kafka.common.acl.AclBindingFilter;
@@ -38,28 +41,56 @@ final class RecentChanges {
     /** A filter can be meant for a binding that does not exist yet, so it supersedes every delayed addition that it matches. */
     private record AclRemoval(AclBindingFilter filter, LastChange change) {}
 
-    private record LastChange(long clusterTimeMs, @Nullable Long connectionId) {}
+    private record LastChange(ChangeTime time, @Nullable Long connectionId) {}
+
+    /**
+     * Each clock gives a lower bound on the time between an arrival and a change. Cluster time omits pauses and outages of the controllers. The
+     * monotonic clock omits the network's delay and the earlier leaderships.
+     *
+     * @param nanos on this controller's monotonic clock; null for a change of an earlier leadership
+     */
+    private record ChangeTime(long clusterTimeMs, @Nullable Long nanos) {
+        long computeDelayMs(ArrivalTime arrival) {
+            long clusterDelayMs = clusterTimeMs - arrival.clusterTimeMs();
+            return nanos == null
+                    ? clusterDelayMs
+                    : Math.max(clusterDelayMs, TimeUnit.NANOSECONDS.toMillis(nanos - arrival.nanos()));
+        }
+    }
+
+    /** An {@link Arrival} with {@code nanos} on this controller's monotonic clock. */
+    private record ArrivalTime(long connectionId, long clusterTimeMs, long nanos) {}
+
+    private final Clock clock;
 
     private final SequencedMap<Object, LastChange> changesByResource = new LinkedHashMap<>();
 
     /** Newest first. A repeated filter replaces no entry, because it may itself be delayed. */
     private final Deque<AclRemoval> aclRemovals = new ArrayDeque<>();
 
-    /** No change that is missing from {@link #changesByResource} has a later cluster time. */
-    private long unknownChangeTimeMs;
+    /** No change that is missing from {@link #changesByResource} is later. */
+    private ChangeTime unknownChangeTime;
 
     /** {@code startTimeMs} is at least the cluster time of the last change in the previous leaderships. */
-    RecentChanges(long startTimeMs) {
-        this.unknownChangeTimeMs = startTimeMs;
+    RecentChanges(Clock clock, long startTimeMs) {
+        this.clock = clock;
+        this.unknownChangeTime = new ChangeTime(startTimeMs, null);
     }
 
-    /** Returns the result of {@code decision}, unless {@code request} is superseded. {@code image} precedes the decision. */
-    Object decideRequest(MetadataImage image, ControllerRequest<?> request, Supplier<Object> decision) {
-        if (!(request instanceof ControllerRequest.Attributed<?> attributed)) {
+    /** Returns the result of {@code decision}, unless the request of {@code message} is superseded. {@code image} precedes the decision. */
+    Object decideRequest(MetadataImage image, BrokerMessage.Request message, Supplier<Object> decision) {
+        if (!(message.request() instanceof ControllerRequest.Attributed<?> attributed)) {
             return decision.get();
         }
-        Arrival arrival = attributed.arrival();
-        List<?> resources = request.getTraits().resources().stream()
+        long nowNanos = clock.getMonotonicNanos();
+        Arrival reported = attributed.arrival();
+        ArrivalTime arrival = reported == null
+                ? null
+                : new ArrivalTime(
+                        reported.connectionId(),
+                        reported.clusterTimeMs(),
+                        nowNanos - (message.sendNanos() - reported.brokerNanos()));
+        List<?> resources = attributed.getTraits().resources().stream()
                 .map(resource -> resolveResource(image, resource))
                 .toList();
         if (arrival != null) {
@@ -71,7 +102,8 @@ final class RecentChanges {
             }
         }
         // A rejection counts too: it tells its client that an earlier attempt has had no effect.
-        LastChange change = new LastChange(image.clusterTimeMs(), arrival == null ? null : arrival.connectionId());
+        LastChange change = new LastChange(
+                new ChangeTime(image.clusterTimeMs(), nowNanos), arrival == null ? null : arrival.connectionId());
         if (attributed.request() instanceof ControllerRequest.AlterAcls alter) {
             if (alter.addedAcls().isEmpty()) {
                 recordAclRemoval(alter.removalFilter(), change);
@@ -84,7 +116,7 @@ final class RecentChanges {
         }
         resources.forEach(resource -> changesByResource.putLast(resource, change));
         while (changesByResource.size() > MAX_RESOURCE_COUNT) {
-            unknownChangeTimeMs = changesByResource.pollFirstEntry().getValue().clusterTimeMs();
+            unknownChangeTime = changesByResource.pollFirstEntry().getValue().time();
         }
         return decision.get();
     }
@@ -94,25 +126,25 @@ final class RecentChanges {
         if (aclRemovals.size() > MAX_ACL_REMOVAL_COUNT) {
             // One entry that matches every binding replaces the two oldest.
             aclRemovals.removeLast();
-            long evictedTimeMs = aclRemovals.removeLast().change().clusterTimeMs();
-            aclRemovals.addLast(new AclRemoval(AclBindingFilter.ANY, new LastChange(evictedTimeMs, null)));
+            ChangeTime evictedTime = aclRemovals.removeLast().change().time();
+            aclRemovals.addLast(new AclRemoval(AclBindingFilter.ANY, new LastChange(evictedTime, null)));
         }
     }
 
-    private void requireNoLaterRemoval(AclBinding binding, Arrival arrival) {
+    private void requireNoLaterRemoval(AclBinding binding, ArrivalTime arrival) {
         aclRemovals.stream()
-                .takeWhile(removal -> removal.change().clusterTimeMs() > arrival.clusterTimeMs())
+                .takeWhile(removal -> removal.change().time().computeDelayMs(arrival) > 0)
                 .filter(removal -> removal.filter().matches(binding))
                 .forEach(removal -> requireNotSuperseded(removal.change(), arrival));
     }
 
-    private void requireNoLaterChange(Object resource, Arrival arrival) {
+    private void requireNoLaterChange(Object resource, ArrivalTime arrival) {
         requireNotSuperseded(
-                changesByResource.getOrDefault(resource, new LastChange(unknownChangeTimeMs, null)), arrival);
+                changesByResource.getOrDefault(resource, new LastChange(unknownChangeTime, null)), arrival);
     }
 
-    private static void requireNotSuperseded(LastChange change, Arrival arrival) {
-        long delayMs = change.clusterTimeMs() - arrival.clusterTimeMs();
+    private static void requireNotSuperseded(LastChange change, ArrivalTime arrival) {
+        long delayMs = change.time().computeDelayMs(arrival);
         if (delayMs > TOLERANCE_MS && !Long.valueOf(arrival.connectionId()).equals(change.connectionId())) {
             // A client that still waits repeats the request after this error.
             throw new RequestException(

@@ -121,7 +121,7 @@ public final class MetadataClient implements ControllerClient {
                 config.brokerId(),
                 assignmentListener);
         this.clockMonitor = new ClockMonitor(environment.clock(), environment.metrics(), config.controllers());
-        this.requests = new RequestTable(loop);
+        this.requests = new RequestTable(loop, environment.clock());
         environment
                 .metrics()
                 .registerGauge(

@@ -79,7 +79,7 @@ public final class ReaderClient implements ControllerClient {
         this.listener = listener;
         this.loop = environment.threads().createEventLoop("metadata-client");
         this.startId = environment.generateId();
-        this.requests = new RequestTable(loop);
+        this.requests = new RequestTable(loop, environment.clock());
         LinkEvents events = new LinkEvents();
         this.links = controllers.stream()
                 .map(address -> new ControllerLink(environment, loop, address, events))

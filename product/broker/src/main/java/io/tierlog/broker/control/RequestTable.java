@@ -1,6 +1,7 @@
 package io.tierlog.broker.control;
 
 import io.tierlog.common.RequestException;
+import io.tierlog.common.io.Clock;
 import io.tierlog.common.io.EventLoop;
 import io.tierlog.common.io.Timer;
 import io.tierlog.metadata.rpc.ControllerRequest;
@@ -36,6 +37,7 @@ final class RequestTable {
     }
 
     private final EventLoop loop;
+    private final Clock clock;
     private final Window promptWindow = new Window();
 
     /** For the requests whose replies can wait for fenced brokers, which must not delay the others. */
@@ -44,7 +46,8 @@ final class RequestTable {
     private @Nullable ControllerLink link;
     private long nextRequestId;
 
-    RequestTable(EventLoop loop) {
+    RequestTable(EventLoop loop, Clock clock) {
+        this.clock = clock;
         this.loop = loop;
     }
 
@@ -135,7 +138,7 @@ final class RequestTable {
             window.sentRequests.put(next.getKey(), next.getValue());
             try {
                 link.sendMessage(
-                        new BrokerMessage.Request(next.getKey(), next.getValue().request()));
+                        new BrokerMessage.Request(next.getKey(), next.getValue().request(), clock.getMonotonicNanos()));
             } catch (UncheckedIOException e) {
                 window.sentRequests.remove(next.getKey());
                 next.getValue().timer().cancel();

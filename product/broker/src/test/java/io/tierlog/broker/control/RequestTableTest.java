@@ -24,7 +24,7 @@ class RequestTableTest {
         loop.execute(() -> {
             ControllerLink link = new ControllerLink(environment, loop, new Endpoint("controller", 1), null);
             link.connect();
-            RequestTable table = new RequestTable(loop);
+            RequestTable table = new RequestTable(loop, environment.clock());
             table.addRequest(new ControllerRequest.DeleteHold("case-\ud83d-1"), invalidResult);
             table.addRequest(new ControllerRequest.DeleteHold("case-2"), validResult);
             table.attachSession(link);

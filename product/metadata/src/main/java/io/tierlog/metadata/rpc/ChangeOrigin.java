@@ -14,6 +14,7 @@ public record ChangeOrigin(Requester requester, @Nullable Arrival arrival) {
      *
      * @param connectionId the accept time of the client's connection, on the monotonic clock of that broker
      * @param clusterTimeMs a lower bound
+     * @param brokerNanos a lower bound, on the monotonic clock of that broker
      */
-    public record Arrival(long connectionId, long clusterTimeMs) {}
+    public record Arrival(long connectionId, long clusterTimeMs, long brokerNanos) {}
 }

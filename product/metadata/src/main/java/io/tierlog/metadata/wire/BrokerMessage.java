@@ -56,5 +56,6 @@ public sealed interface BrokerMessage {
     /** Answers {@link ControllerMessage.QueryLog}. */
     record LogQueryAnswer(long surveyId, boolean hasLog) implements BrokerMessage {}
 
-    record Request(long requestId, ControllerRequest<?> request) implements BrokerMessage {}
+    /** {@code sendNanos} is on the monotonic clock of the sender. */
+    record Request(long requestId, ControllerRequest<?> request, long sendNanos) implements BrokerMessage {}
 }

@@ -13,7 +13,7 @@ import org.junit.jupiter.api.Test;
 
 class MessageCodecTest {
     private static final BrokerMessage MESSAGE =
-            new BrokerMessage.Request(7, new ControllerRequest.DeleteTopic(new UUID(1, 2)));
+            new BrokerMessage.Request(7, new ControllerRequest.DeleteTopic(new UUID(1, 2)), 9);
 
     private final byte[] frame = BrokerMessage.CODEC.encodeMessage(MESSAGE);
 

@@ -80,7 +80,8 @@ public final class ShardMetadata {
                 arrivalNanos -> result.complete(new ChangeOrigin.Arrival(
                         connection.getAcceptNanos(),
                         getImage().clusterTimeMs()
-                                - TimeUnit.NANOSECONDS.toMillis(clock.getMonotonicNanos() - arrivalNanos))),
+                                - TimeUnit.NANOSECONDS.toMillis(clock.getMonotonicNanos() - arrivalNanos),
+                        arrivalNanos)),
                 result::completeExceptionally);
         return result;
     }

@@ -38,7 +38,7 @@ import org.junit.jupiter.api.Test;
 
 /** DeleteAcls for all bindings of one principal, with a scripted controller that commits other changes during the request. */
 class AclHandlersTest {
-    private static final ChangeOrigin.Arrival ARRIVAL = new ChangeOrigin.Arrival(1, 1000);
+    private static final ChangeOrigin.Arrival ARRIVAL = new ChangeOrigin.Arrival(1, 1000, 0);
     private static final AclEntry EXISTING = createGrant("User:a", "existing");
     private static final AclEntry DELAYED = createGrant("User:a", "delayed");
     private static final AclEntry UNRELATED = createGrant("User:b", "delayed");

@@ -169,6 +169,32 @@ class SupersededRequestTest {
         assertThat(changeRetention(delayed, 2000)).isEqualTo(Errors.NONE);
     }
 
+    /** Cluster time stands still during the outage, so it dates both requests alike. */
+    @Test
+    void keepsADenyAfterARemovalThatWaitedThroughAnOutageOfTheControllers() {
+        AclEntry deny = new AclEntry(
+                ResourceType.TOPIC,
+                PatternType.LITERAL,
+                "events",
+                "User:a",
+                "*",
+                AclOperation.READ,
+                AclPermissionType.DENY);
+        ChangeOrigin removal = createOrigin(1);
+        cluster.controllerNodes.forEach(SimulatedNode::crash);
+        cluster.simulation.runFor(DELAY);
+        ChangeOrigin creation = createOrigin(2);
+        cluster.controllerNodes.forEach(cluster::startController);
+
+        assertThat(alterAcls(creation, List.of(deny), List.of())).isEqualTo(Errors.NONE);
+        assertThat(cluster.getImage().clusterTimeMs() - removal.arrival().clusterTimeMs())
+                .isLessThanOrEqualTo(1000);
+
+        assertThat(sendRequest(createRemoval(List.of(deny), "events").withOrigin(removal)))
+                .isEqualTo(Errors.NOT_CONTROLLER);
+        assertThat(cluster.getImage().accessControl().acls()).contains(deny);
+    }
+
     @Test
     void acceptsAChangeThatWaitedForTheQuorum() {
         ChangeOrigin delayed = createOrigin(1);
@@ -245,7 +271,10 @@ class SupersededRequestTest {
     private ChangeOrigin createOrigin(long connectionId) {
         return new ChangeOrigin(
                 new Requester("User:operator", "127.0.0.1"),
-                new ChangeOrigin.Arrival(connectionId, cluster.getImage().clusterTimeMs()));
+                new ChangeOrigin.Arrival(
+                        connectionId,
+                        cluster.getImage().clusterTimeMs(),
+                        cluster.brokers.get(1).node.getEnvironment().clock().getMonotonicNanos()));
     }
 
     private Errors changeRetention(ChangeOrigin origin, long retentionMs) {
