@@ -26,6 +26,7 @@ Each file records one design decision or measurement: the problem, every option 
 - [local-history](local-history.md): A returning follower keeps its log, and replicas serve each other in a store outage.
 - [failure-detection](failure-detection.md): Brokers stay connected to every controller.
 - [partial-failures](partial-failures.md): Blocked shards, unreachable replication ports and cut-off brokers.
+- [serving-lease](serving-lease.md): A broker serves under a lease from the controller or from a majority of the brokers, and deletions wait for it.
 - [demotion](demotion.md): Probes of constant size find a slow broker.
 - [warm-up](warm-up.md): A restarted broker joins most ISRs only after a warm-up with canary partitions.
 - [replica-placement](replica-placement.md): Replicas form groups of three brokers. Its first choice, a ring, is **superseded** except outside groups.

@@ -25,6 +25,4 @@ Without a quorum, a broker that reaches at most half of the brokers accepts no w
 - A broker that was paused as well as cut off served for 8 s after the reply, because it counts its timeouts in ticks. After a pause of 1.5 s, `PauseGuard` now waits 10 s instead of 2 s for its read barrier,
   in which the broker notices its isolation. The paused case of the test in `StaleImageTest` failed before that. Without a quorum, such a pause now costs 10 s more. Several shorter pauses can still add up.
 
-**Remains.** A majority of the brokers that reaches neither a controller nor a broker that has one keeps serving: for them the state equals a lost quorum, in which they must serve.
-The expected failure `StaleMetadataIssuesTest.acknowledgesNoRecordIntoADeletedTopicOnAnIsolatedMajority` shows it. Without authentication, a minority still serves the committed records that it has.
-The controller forgets the waiting deletions at an election, so a creation that follows one does not wait.
+**Superseded** by the [serving lease](../serving-lease.md), which also covers short pauses, a majority that is cut off, and a creation after an election.

@@ -6,6 +6,4 @@
 - **Fix:** `PauseGuard` delays the requests of an event loop that has not run for 700 ms until a read barrier succeeds.
 - **Test:** `StaleImageTest.acknowledgesNoRecordIntoADeletedTopicAfterAPause`, which failed without the fix. The tester's script has not been rerun.
 - **Cost:** One clock read per request, and up to 2 s after a pause.
-- **What remains:** Without an answer in 2 s, or in 10 s after a pause of 1.5 s, the requests start with the old image.
-
-**Expected to fail.** `PartialFailureIssuesTest.acknowledgesNoRecordIntoADeletedTopicAfterShortPauses`: pauses of 600 ms start no barrier, but delay the ticks by which a broker notices its isolation.
+- **What remains:** Without an answer in 2 s, the requests start with the old image. Deletions and revocations are protected by the [serving lease](../serving-lease.md).

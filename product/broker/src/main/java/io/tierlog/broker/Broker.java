@@ -5,6 +5,7 @@ import io.tierlog.broker.control.MetadataClient;
 import io.tierlog.broker.control.MetadataClientConfig;
 import io.tierlog.broker.fetch.FetchMemory;
 import io.tierlog.broker.health.BrokerHealth;
+import io.tierlog.broker.health.ServingLease;
 import io.tierlog.broker.write.ValidationLane;
 import io.tierlog.common.PartitionId;
 import io.tierlog.common.io.EventLoop;
@@ -104,6 +105,7 @@ public final class Broker {
         this.comparisonWorker = environment.threads().createWorker("retry-comparison", 1, Threads.Priority.BACKGROUND);
         this.diskReader = environment.threads().createWorker("catch-up", 2, Threads.Priority.BACKGROUND);
         this.retainedCopies = tiering.getRetainedCopies();
+        ServingLease lease = new ServingLease(environment.clock());
         FetchMemory fetchMemory = new FetchMemory(config.fetchBufferBytes(), environment.metrics());
         RangeReader rangeReader = new RangeReader(
                 diskReader, Math.min(MAX_RANGE_BYTES, config.storage().getMaxAppendBytes()));
@@ -132,6 +134,7 @@ public final class Broker {
                     fetchMemory,
                     comparisonWorker,
                     metadataClient,
+                    lease,
                     new ShardTailAccess(loop, logStore, tiering)));
         }
         List<ValidationLane> validationLanes = ValidationLane.createLanes(environment.threads(), shards.size());
@@ -152,6 +155,7 @@ public final class Broker {
                 environment,
                 config.brokerId(),
                 metadataClient,
+                lease,
                 config.dataDirectory(),
                 tiering.getTailUploader(),
                 logServices.stream().map(LogService::getEventLoop).toList(),

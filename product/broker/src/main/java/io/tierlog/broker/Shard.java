@@ -2,10 +2,12 @@ package io.tierlog.broker;
 
 import io.tierlog.broker.fetch.FetchMemory;
 import io.tierlog.broker.fetch.ShardReads;
+import io.tierlog.broker.health.ServingLease;
 import io.tierlog.broker.partition.PartitionLookup;
 import io.tierlog.broker.partition.ServedPartition;
 import io.tierlog.broker.transaction.TransactionRouter;
 import io.tierlog.broker.write.AppendQueue;
+import io.tierlog.broker.write.PartitionWriter;
 import io.tierlog.common.PartitionId;
 import io.tierlog.common.RequestException;
 import io.tierlog.common.io.ClusterTimeEstimator;
@@ -84,6 +86,7 @@ final class Shard implements PartitionLookup {
             FetchMemory fetchMemory,
             Worker comparisonWorker,
             ControllerClient controller,
+            ServingLease lease,
             ShardTailAccess tail) {
         this.controller = controller;
         this.index = index;
@@ -106,7 +109,11 @@ final class Shard implements PartitionLookup {
                 environment.metrics(),
                 replication::expediteCommit,
                 comparisonWorker,
-                (partitionId, leaderEpoch) -> getReplica(partitionId).requireWriter(leaderEpoch));
+                (partitionId, leaderEpoch) -> {
+                    PartitionWriter writer = getReplica(partitionId).requireWriter(leaderEpoch);
+                    lease.requireValid();
+                    return writer;
+                });
         this.reads = new ShardReads(this, loop, environment.allocator(), fetchMemory);
     }
 

@@ -145,6 +145,7 @@ final class ActiveController implements BucketJobs.Host {
         proposals.submitDecision(ProposalPriority.FAILOVER, this::decideFirstEntry, () -> {
             detector.startInitialTimeout();
             readers.startInitialDelay();
+            propagation.start();
             periodicDecisions.start();
             bucketJobs = bucketJobsFactory.createJobs(loop, this);
             bucketJobs.start();
@@ -401,7 +402,7 @@ final class ActiveController implements BucketJobs.Host {
         proposeInSession(session, request.request().getTraits().priority(), entry -> {
             beforeDecision.accept(entry.getImage());
             Runnable reply = decideRequest(entry, session, request);
-            return () -> propagation.submitReply(session, request.request(), reply);
+            return () -> propagation.submitReply(session, request, reply);
         });
     }
 

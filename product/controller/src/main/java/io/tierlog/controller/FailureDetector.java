@@ -4,7 +4,6 @@ import io.tierlog.common.StoreAccess;
 import io.tierlog.metadata.BrokerRegistration;
 import io.tierlog.metadata.BrokerRegistration.Status;
 import io.tierlog.metadata.MetadataImage;
-import io.tierlog.metadata.rpc.ControllerRequest;
 import io.tierlog.metadata.wire.BrokerCondition;
 import io.tierlog.metadata.wire.BrokerDelays;
 import io.tierlog.metadata.wire.ControllerMessage;
@@ -135,14 +134,10 @@ final class FailureDetector {
                         && !session.getCondition().unreachableBrokerIds().isEmpty());
     }
 
-    /** Returns whether a fenced broker may be cut off, and may not have noticed that yet. Even a closed connection proves no crash. */
-    boolean mayServeInIsolation(BrokerRegistration broker) {
-        BrokerSession session = sessionsByStartId.get(broker.startId());
-        Status requestedStatus = session == null ? null : session.getRequestedStatus();
-        return broker.status() == Status.FENCED
-                && requestedStatus != Status.STOPPING
-                && (requestedStatus == null || !hasRecentHeartbeat(broker.brokerId()))
-                && getSilenceNanos(session) < ControllerRequest.ISOLATION_TIMEOUT.toNanos();
+    /** Returns whether a fenced broker is known to serve no client. Even a closed connection proves no crash. */
+    boolean hasStoppedGracefully(int brokerId) {
+        BrokerSession session = findSession(brokerId);
+        return session != null && session.getRequestedStatus() == Status.STOPPING;
     }
 
     boolean isLongUnavailable(int brokerId) {

@@ -3,29 +3,34 @@ package io.tierlog.controller;
 import io.tierlog.metadata.BrokerRegistration;
 import io.tierlog.metadata.MetadataImage;
 import io.tierlog.metadata.MetadataRecord;
+import io.tierlog.metadata.RetiredName;
 import io.tierlog.metadata.rpc.ControllerRequest;
-import io.tierlog.metadata.rpc.RequestTraits;
+import io.tierlog.metadata.wire.BrokerMessage;
+import io.tierlog.metadata.wire.ControllerMessage;
 import io.tierlog.metadata.wire.LogEntry;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.function.Supplier;
+import org.apache.kafka.common.protocol.Errors;
 
 /**
  * Delays the reply to a change that withdraws something from clients until every broker that is not fenced has applied it.
- * Each such change starts a round, which the brokers confirm. A deletion or a revocation also waits until the fenced
- * brokers have stopped serving. Serves one leadership, and is owned by the controller's loop.
+ * Each such change starts a round, which the brokers confirm. A deletion or a revocation also waits until the leases of the
+ * fenced brokers have expired. Serves one leadership, and is owned by the controller's loop.
  */
 final class PropagationBarrier {
     private record DelayedReply(long round, BrokerSession session, Runnable action) {}
 
     private record ConfirmedReply(
-            ControllerRequest<?> change, long deadlineNanos, BrokerSession session, Runnable action) {}
+            long round, long deadlineNanos, BrokerSession session, long requestId, Runnable action) {}
 
     private final FailureDetector detector;
+    private final FencedLeases leases;
     private final RunningClock runningClock;
     private final Supplier<MetadataImage> imageSupplier;
     private final ArrayDeque<DelayedReply> replies = new ArrayDeque<>();
 
-    /** The replies that wait only for fenced brokers. */
+    /** The replies that wait only for fenced brokers.  */
     private final ArrayDeque<ConfirmedReply> confirmedReplies = new ArrayDeque<>();
 
     /** The first round covers the changes of earlier leaderships. */
@@ -34,22 +39,29 @@ final class PropagationBarrier {
     /** A fenced leader commits until its followers have applied the fencing, so every reply also waits for this round. */
     private long brokerChangeRound;
 
+    /** Whether a fencing may lack a confirmation, from which on its broker's lease counts. */
+    private boolean hasUnconfirmedFencing;
+
     PropagationBarrier(FailureDetector detector, RunningClock runningClock, Supplier<MetadataImage> imageSupplier) {
         this.runningClock = runningClock;
         this.detector = detector;
+        this.leases = new FencedLeases(detector, runningClock);
         this.imageSupplier = imageSupplier;
     }
 
+    /** Called when the leadership's first entry has committed. */
+    void start() {
+        trackFencedBrokers();
+    }
+
     /** Runs {@code response} now or later. A rejection waits like a result, because it can reveal an earlier change. */
-    void submitReply(BrokerSession session, ControllerRequest<?> request, Runnable response) {
-        ControllerRequest<?> change =
-                request instanceof ControllerRequest.Attributed<?> attributed ? attributed.request() : request;
-        Runnable guardedResponse = () -> awaitFencedBrokers(session, change, response);
-        switch (request.getTraits().barrier()) {
+    void submitReply(BrokerSession session, BrokerMessage.Request request, Runnable response) {
+
+        switch (request.request().getTraits().barrier()) {
             case NONE -> response.run();
             case APPLIED -> delayReply(++currentRound, session, response);
-            case REVOKED -> delayReply(++currentRound, session, guardedResponse);
-            case EARLIER_DELETIONS -> delayReply(currentRound, session, guardedResponse);
+            case REVOKED -> delayUntilRevoked(++currentRound, session, request, response);
+            case EARLIER_DELETIONS -> delayUntilRevoked(currentRound, session, request, response);
         }
     }
 
@@ -57,6 +69,7 @@ final class PropagationBarrier {
     void handleDelta(LogEntry entry) {
         if (entry.records().stream().anyMatch(MetadataRecord.BrokerChanged.class::isInstance)) {
             brokerChangeRound = ++currentRound;
+            trackFencedBrokers();
         }
         releaseReplies();
     }
@@ -64,7 +77,7 @@ final class PropagationBarrier {
     /** Requests the missing confirmations, and sends the replies that need no further one. */
     void releaseReplies() {
         releaseConfirmedReplies();
-        if (replies.isEmpty()) {
+        if (replies.isEmpty() && confirmedReplies.isEmpty() && !hasUnconfirmedFencing) {
             return;
         }
         long confirmedRound = currentRound;
@@ -77,6 +90,10 @@ final class PropagationBarrier {
                 }
             }
         }
+        if (hasUnconfirmedFencing) {
+            leases.recordConfirmation(imageSupplier.get(), confirmedRound);
+            hasUnconfirmedFencing = confirmedRound < Math.max(1, brokerChangeRound);
+        }
         while (!replies.isEmpty() && Math.max(replies.getFirst().round(), brokerChangeRound) <= confirmedRound) {
             DelayedReply reply = replies.removeFirst();
             reply.session().adjustPendingRequestCount(-1);
@@ -84,28 +101,52 @@ final class PropagationBarrier {
         }
     }
 
-    private void awaitFencedBrokers(BrokerSession session, ControllerRequest<?> change, Runnable reply) {
-        if (change.getTraits().barrier() == RequestTraits.ReplyBarrier.EARLIER_DELETIONS
-                && confirmedReplies.stream()
-                        .noneMatch(earlier -> earlier.change() instanceof ControllerRequest.DeleteTopic)) {
+    private void trackFencedBrokers() {
+        leases.updateBrokers(imageSupplier.get(), currentRound);
+        hasUnconfirmedFencing = leases.hasFencedBroker();
+    }
+
+    private void delayUntilRevoked(long round, BrokerSession session, BrokerMessage.Request request, Runnable reply) {
+        delayReply(round, session, () -> awaitFencedBrokers(round, session, request, reply));
+    }
+
+    private void awaitFencedBrokers(long round, BrokerSession session, BrokerMessage.Request request, Runnable reply) {
+        if (leases.listStaleBrokers(imageSupplier.get(), round).isEmpty() || createsUnusedName(request.request())) {
             reply.run();
             return;
         }
         session.adjustPendingRequestCount(1);
-        // A broker that lacks the change has been cut off since before it, even if some of its messages arrive.
         long deadlineNanos = runningClock.getRunningNanos() + ControllerRequest.ISOLATION_TIMEOUT.toNanos();
-        confirmedReplies.add(new ConfirmedReply(change, deadlineNanos, session, reply));
-        releaseConfirmedReplies();
+        confirmedReplies.add(new ConfirmedReply(round, deadlineNanos, session, request.requestId(), reply));
+    }
+
+    private boolean createsUnusedName(ControllerRequest<?> request) {
+        return (request instanceof ControllerRequest.Attributed<?> attributed ? attributed.request() : request)
+                        instanceof ControllerRequest.CreateTopic create
+                && (create.validateOnly()
+                        || RetiredName.findPredecessors(imageSupplier.get(), create.name())
+                                .isEmpty());
     }
 
     private void releaseConfirmedReplies() {
-        while (!confirmedReplies.isEmpty()
-                && (runningClock.getRunningNanos()
-                                >= confirmedReplies.getFirst().deadlineNanos()
-                        || imageSupplier.get().brokers().values().stream().noneMatch(detector::mayServeInIsolation))) {
-            ConfirmedReply reply = confirmedReplies.removeFirst();
+        while (!confirmedReplies.isEmpty()) {
+            ConfirmedReply reply = confirmedReplies.getFirst();
+            List<Integer> staleIds = leases.listStaleBrokers(imageSupplier.get(), reply.round());
+            if (!staleIds.isEmpty() && runningClock.getRunningNanos() < reply.deadlineNanos()) {
+                return;
+            }
+            confirmedReplies.removeFirst();
             reply.session().adjustPendingRequestCount(-1);
-            reply.action().run();
+            if (staleIds.isEmpty()) {
+                reply.action().run();
+            } else {
+                reply.session()
+                        .sendMessage(new ControllerMessage.Rejection(
+                                reply.requestId(),
+                                Errors.REQUEST_TIMED_OUT.code(),
+                                "The change may have taken effect, but the brokers %s do not answer, and may still serve clients without it. Start them, or drain those that are lost"
+                                        .formatted(staleIds)));
+            }
         }
     }
 

@@ -74,7 +74,7 @@ final class ClientRedirection implements RequestProcessor {
     static boolean shouldLeaveBroker(
             BrokerHealth health, RandomGenerator random, ClientSession session, short apiKeyId) {
         // The other brokers may be down instead, but a revocation takes precedence over availability.
-        if (health.isImageOutdated() || (health.isInMinority() && session.hasAccessPolicy())) {
+        if (health.isImageOutdated() || (!health.hasLease() && session.hasAccessPolicy())) {
             return !isDiagnosticRequest(session, apiKeyId);
         }
         return switch (health.getIsolation()) {

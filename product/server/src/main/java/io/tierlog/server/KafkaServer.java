@@ -151,7 +151,13 @@ final class KafkaServer {
                         broker.getHealth(), environment.random(), session, apiKeyId),
                 loop);
         return new KafkaListener.Shard(
-                loop, new PauseGuard(redirection, broker.getControllerClient(), loop, environment.clock()));
+                loop,
+                new PauseGuard(
+                        redirection,
+                        broker.getControllerClient(),
+                        broker.getHealth()::hasLease,
+                        loop,
+                        environment.clock()));
     }
 
     private ApiTable createApiTable(ShardMetadata metadata, LogService logService) {

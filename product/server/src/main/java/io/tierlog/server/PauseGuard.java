@@ -10,9 +10,10 @@ import io.tierlog.server.network.Exchange;
 import io.tierlog.server.network.RequestProcessor;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.function.BooleanSupplier;
 
 /**
- * Delays the requests of an event loop that has not run for long enough to get its broker fenced. The controller does not
+ * Delays the requests of an event loop that has not run for long enough to get its broker fenced. Most changes do not
  * wait for a fenced broker, so the loop's image may lack acknowledged changes until a read barrier succeeds. Owned by that loop.
  */
 final class PauseGuard implements RequestProcessor {
@@ -24,11 +25,12 @@ final class PauseGuard implements RequestProcessor {
     /** Without an answer in this time the requests start anyway, because the controllers may have no quorum. */
     private static final long BARRIER_TIMEOUT_NANOS = Duration.ofSeconds(2).toNanos();
 
-    /** The broker counts ticks to notice its isolation, so after a longer pause it notices that later than the controller assumes. */
-    private static final long LONG_PAUSE_NANOS = Duration.ofMillis(1500).toNanos();
+    /** A pause can outlast the lease. Its renewal gets this time, so that the clients of a broker that is not cut off are not refused. */
+    private static final long LEASE_TIMEOUT_NANOS = ControllerRequest.ISOLATION_TIMEOUT.toNanos();
 
     private final RequestProcessor dispatcher;
     private final ControllerClient controller;
+    private final BooleanSupplier hasLease;
     private final EventLoop loop;
     private final Clock clock;
     private long lastRunNanos;
@@ -39,8 +41,15 @@ final class PauseGuard implements RequestProcessor {
     private long pauseEndNanos;
     private long barrierDeadlineNanos;
     private boolean awaitsBarrier;
+    private boolean awaitsLease;
 
-    PauseGuard(RequestProcessor dispatcher, ControllerClient controller, EventLoop loop, Clock clock) {
+    PauseGuard(
+            RequestProcessor dispatcher,
+            ControllerClient controller,
+            BooleanSupplier hasLease,
+            EventLoop loop,
+            Clock clock) {
+        this.hasLease = hasLease;
         this.dispatcher = dispatcher;
         this.controller = controller;
         this.loop = loop;
@@ -58,7 +67,8 @@ final class PauseGuard implements RequestProcessor {
     @Override
     public boolean isReady() {
         detectPause();
-        return !awaitsBarrier || lastRunNanos - barrierDeadlineNanos >= 0;
+        awaitsLease = awaitsLease && lastRunNanos - pauseEndNanos < LEASE_TIMEOUT_NANOS && !hasLease.getAsBoolean();
+        return !awaitsLease && (!awaitsBarrier || lastRunNanos - barrierDeadlineNanos >= 0);
     }
 
     @Override
@@ -78,12 +88,9 @@ final class PauseGuard implements RequestProcessor {
         long pauseNanos = nowNanos - lastRunNanos;
         lastRunNanos = nowNanos;
         if (pauseNanos >= MIN_PAUSE_NANOS) {
-            long timeoutNanos = pauseNanos >= LONG_PAUSE_NANOS
-                    ? ControllerRequest.ISOLATION_TIMEOUT.toNanos()
-                    : BARRIER_TIMEOUT_NANOS;
-            barrierDeadlineNanos =
-                    nowNanos + Math.max(timeoutNanos, awaitsBarrier ? barrierDeadlineNanos - nowNanos : 0);
+            barrierDeadlineNanos = nowNanos + BARRIER_TIMEOUT_NANOS;
             awaitsBarrier = true;
+            awaitsLease = true;
             pauseEndNanos = nowNanos;
             sendBarrier(nowNanos);
         }

@@ -2,6 +2,7 @@ package io.tierlog.broker.health;
 
 import io.tierlog.broker.control.MetadataClient;
 import io.tierlog.common.StoreAccess;
+import io.tierlog.common.io.Clock;
 import io.tierlog.common.io.EventLoop;
 import io.tierlog.common.io.Network;
 import io.tierlog.common.io.NodeEnvironment;
@@ -11,6 +12,7 @@ import io.tierlog.metadata.DemotionCause;
 import io.tierlog.metadata.MetadataImage;
 import io.tierlog.metadata.Topic;
 import io.tierlog.metadata.TopicChange;
+import io.tierlog.metadata.rpc.ControllerRequest;
 import io.tierlog.metadata.wire.BrokerCondition;
 import io.tierlog.metadata.wire.BrokerDelays;
 import io.tierlog.tiering.tail.TailUploader;
@@ -18,6 +20,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
@@ -53,12 +56,17 @@ public final class BrokerHealth {
 
     private static final int REPLICA_CHECK_TICKS = 5;
 
+    /** The peers renew the lease every second. From this age on, the controller is asked too. */
+    private static final long LEASE_REQUEST_AGE_NANOS = Duration.ofSeconds(2).toNanos();
+
     /** The delay probes stop after this time without an append, unless the broker is demoted. */
     private static final int IDLE_TICKS = 50;
 
     private final int brokerId;
     private final MetadataClient metadataClient;
     private final EventLoop loop;
+    private final Clock clock;
+    private final ServingLease lease;
     private final LoopWatchdog watchdog;
     private final PeerMonitor peers;
     private final DelayProbes probes;
@@ -74,12 +82,12 @@ public final class BrokerHealth {
     /** The consecutive ticks in which another broker had a controller session and this one had none. */
     private int peerSessionTicks;
 
+    private boolean requestingLease;
     private boolean checkingReplicas;
     private boolean hasCutOffReplica;
     private volatile BrokerCondition condition = BrokerCondition.HEALTHY;
     private volatile Isolation isolation = Isolation.NONE;
     private volatile boolean imageOutdated;
-    private volatile boolean inMinority;
     private volatile boolean ownPortUnreachable;
     private volatile boolean hasAnsweringPeer;
 
@@ -95,6 +103,7 @@ public final class BrokerHealth {
             NodeEnvironment environment,
             int brokerId,
             MetadataClient metadataClient,
+            ServingLease lease,
             Path dataDirectory,
             TailUploader tailUploader,
             List<EventLoop> servingLoops,
@@ -103,6 +112,8 @@ public final class BrokerHealth {
         this.brokerId = brokerId;
         this.metadataClient = metadataClient;
         this.loop = metadataClient.getEventLoop();
+        this.clock = environment.clock();
+        this.lease = lease;
         this.watchdog = new LoopWatchdog(servingLoops);
         this.peers = new PeerMonitor(
                 environment.network(), environment.clock(), loop, brokerId, metadataClient::isConnected);
@@ -160,9 +171,8 @@ public final class BrokerHealth {
         return imageOutdated;
     }
 
-    /** Returns whether the broker reaches neither an active controller nor a majority of the brokers. */
-    public boolean isInMinority() {
-        return inMinority;
+    public boolean hasLease() {
+        return lease.isValid();
     }
 
     /** Returns why the broker cannot serve its clients or lead. It does not depend on any shard. */
@@ -203,7 +213,10 @@ public final class BrokerHealth {
         BrokerCondition previous = condition;
         condition = new BrokerCondition(
                 (int) Math.min(watchdog.onTick() * TICK_INTERVAL.toMillis(), Integer.MAX_VALUE),
-                peers.onTick(previous.unreachableBrokerIds(), isProbing()),
+                peers.onTick(
+                        previous.unreachableBrokerIds(),
+                        isProbing(),
+                        Objects.requireNonNull(image).position().index()),
                 measureDelays(),
                 measureStoreAccess());
         if (!condition.equals(previous)) {
@@ -216,7 +229,28 @@ public final class BrokerHealth {
         }
         ownPortUnreachable = peers.isOwnPortUnreachable();
         hasAnsweringPeer = peers.hasAnsweringPeer();
+        renewLease();
         updateIsolation();
+    }
+
+    private void renewLease() {
+        if (peers.isSelfFenced()) {
+            return;
+        }
+        peers.findMajorityConfirmationNanos().ifPresent(lease::renewLease);
+        if (!requestingLease && metadataClient.isConnected() && lease.getAgeNanos() > LEASE_REQUEST_AGE_NANOS) {
+            requestingLease = true;
+            long requestNanos = clock.getMonotonicNanos();
+            loop.handleCompletion(
+                    metadataClient.sendRequest(new ControllerRequest.ReadBarrier()),
+                    _ -> {
+                        requestingLease = false;
+                        if (!peers.isSelfFenced()) {
+                            lease.renewLease(requestNanos);
+                        }
+                    },
+                    _ -> requestingLease = false);
+        }
     }
 
     private StoreAccess measureStoreAccess() {
@@ -250,11 +284,10 @@ public final class BrokerHealth {
         boolean controllerLost = disconnectedTicks >= CONTROLLER_LOST_TICKS;
         peerSessionTicks = disconnectedTicks > 0 && peers.hasPeerWithSession() ? peerSessionTicks + 1 : 0;
         imageOutdated = controllerLost && (imageOutdated || peerSessionTicks >= PEER_SESSION_TICKS);
-        inMinority = controllerLost && !peers.reachesMajority();
         if (!checkingReplicas && (controllerLost ? disconnectedTicks % REPLICA_CHECK_TICKS == 0 : hasCutOffReplica)) {
             checkingReplicas = true;
             loop.handleCompletion(
-                    replicaCheck.apply(controllerLost, imageOutdated || inMinority),
+                    replicaCheck.apply(controllerLost, imageOutdated || (controllerLost && !lease.isValid())),
                     found -> {
                         checkingReplicas = false;
                         hasCutOffReplica = found;

@@ -14,6 +14,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.function.BooleanSupplier;
@@ -36,6 +38,11 @@ final class PeerMonitor {
     private final BooleanSupplier hasSession;
     private final Map<Integer, PeerProbe> probes = new TreeMap<>();
 
+    /** For each broker, the index of the image in which its last fencing ended. It may lack acknowledged changes below that index. */
+    private final Map<Integer, Long> activationIndexes = new TreeMap<>();
+
+    private Map<Integer, BrokerRegistration> brokers = Map.of();
+
     /** Null until the broker has registered. */
     private @Nullable UUID clusterId;
 
@@ -49,7 +56,12 @@ final class PeerMonitor {
 
     void updateBrokers(MetadataImage image) {
         clusterId = image.clusterId();
-        Map<Integer, BrokerRegistration> brokers = image.brokers();
+        brokers.values().stream()
+                .filter(PeerMonitor::isFenced)
+                .forEach(broker -> activationIndexes.put(
+                        broker.brokerId(), image.position().index()));
+        brokers = image.brokers();
+        BrokerRegistration self = Objects.requireNonNull(brokers.get(brokerId));
         probes.values().removeIf(probe -> {
             BrokerRegistration current = brokers.get(probe.getPeer().brokerId());
             boolean ended = current == null
@@ -62,16 +74,16 @@ final class PeerMonitor {
         });
         for (BrokerRegistration broker : brokers.values()) {
             if (broker.brokerId() != brokerId && broker.status() == BrokerRegistration.Status.ACTIVE) {
-                probes.computeIfAbsent(broker.brokerId(), _ -> new PeerProbe(network, clock, loop, brokerId, broker));
+                probes.computeIfAbsent(broker.brokerId(), _ -> new PeerProbe(network, clock, loop, self, broker));
             }
         }
     }
 
     /** Advances the probes and returns the unreachable brokers; the differences from {@code previousIds} are logged. */
-    List<Integer> onTick(List<Integer> previousIds, boolean measuresRoundTrips) {
+    List<Integer> onTick(List<Integer> previousIds, boolean measuresRoundTrips, long imageIndex) {
         List<Integer> unreachableIds = new ArrayList<>();
         probes.forEach((peerId, probe) -> {
-            probe.onTick(measuresRoundTrips);
+            probe.onTick(measuresRoundTrips, imageIndex);
             Endpoint address = probe.getPeer().replicationAddress();
             if (probe.isUnreachable()) {
                 unreachableIds.add(peerId);
@@ -89,9 +101,23 @@ final class PeerMonitor {
         return streamAnsweringPeers().findAny().isPresent();
     }
 
-    /** Returns whether this broker and the peers that answer are more than half of the active brokers. */
-    boolean reachesMajority() {
-        return 2 * (streamAnsweringPeers().count() + 1) > probes.size() + 1;
+    /** Returns the latest time at which more than half of the brokers that are not drained have confirmed this one. */
+    OptionalLong findMajorityConfirmationNanos() {
+        long nowNanos = clock.getMonotonicNanos();
+        List<BrokerRegistration> voters =
+                brokers.values().stream().filter(broker -> !broker.drained()).toList();
+        return voters.stream()
+                .flatMapToLong(voter -> findConfirmationNanos(voter, nowNanos).stream())
+                .map(confirmationNanos -> nowNanos - confirmationNanos)
+                .sorted()
+                .skip(voters.size() / 2)
+                .map(ageNanos -> nowNanos - ageNanos)
+                .findFirst();
+    }
+
+    /** Returns whether this broker's image shows it as fenced. */
+    boolean isSelfFenced() {
+        return isFenced(Objects.requireNonNull(brokers.get(brokerId)));
     }
 
     /** Returns the lower median, which a slow minority of the peers does not raise, or 0 without peers. */
@@ -118,10 +144,14 @@ final class PeerMonitor {
         return new ConnectionHandler() {
             @Override
             public void onFrame(ByteBuf request) {
-                if (request.readableBytes() == Integer.BYTES) {
-                    PeerProbe probe = probes.get(request.readInt());
+                if (request.readableBytes() == PeerProbe.REQUEST_BYTES) {
+                    int senderId = request.readInt();
+                    PeerProbe probe = probes.get(senderId);
                     connection.send(PeerProbe.createResponse(
-                            brokerId, hasSession.getAsBoolean(), probe == null || !probe.isUnreachable()));
+                            brokerId,
+                            hasSession.getAsBoolean(),
+                            probe == null || !probe.isUnreachable(),
+                            confirmsBroker(senderId, request.readLong(), request.readLong())));
                 } else {
                     ClusterProbe.answerRequest(connection, request, clusterId);
                 }
@@ -132,6 +162,27 @@ final class PeerMonitor {
                 timer.cancel();
             }
         };
+    }
+
+    /** Returns whether that start of {@code senderId} is not fenced, and has applied the end of its last fencing. */
+    private boolean confirmsBroker(int senderId, long brokerEpoch, long imageIndex) {
+        BrokerRegistration sender = brokers.get(senderId);
+        return sender != null
+                && sender.brokerEpoch() == brokerEpoch
+                && !isFenced(sender)
+                && imageIndex >= activationIndexes.getOrDefault(senderId, 0L);
+    }
+
+    private static boolean isFenced(BrokerRegistration broker) {
+        return broker.status() == BrokerRegistration.Status.FENCED;
+    }
+
+    private OptionalLong findConfirmationNanos(BrokerRegistration voter, long nowNanos) {
+        if (voter.brokerId() == brokerId) {
+            return OptionalLong.of(nowNanos);
+        }
+        PeerProbe probe = probes.get(voter.brokerId());
+        return probe == null ? OptionalLong.empty() : probe.getConfirmationNanos();
     }
 
     private Stream<PeerProbe> streamAnsweringPeers() {

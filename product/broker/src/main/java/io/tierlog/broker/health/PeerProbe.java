@@ -11,16 +11,20 @@ import io.tierlog.metadata.BrokerRegistration;
 import io.tierlog.replication.ShardReplication;
 import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Tests whether the replication port of one start of another broker answers. A request holds the sender's broker id. A
- * response holds the responder's broker id, whether it has a controller session, and whether the sender's port answers it.
+ * Tests whether the replication port of one start of another broker answers. A request holds the sender's broker id, epoch and metadata index. A
+ * response holds the responder's broker id, whether it has a controller session, whether the sender's port answers it, and whether
+ * it confirms the sender for its {@link ServingLease}.
  * Owned by the metadata client's loop.
  */
 final class PeerProbe implements ConnectionHandler {
-    private static final int RESPONSE_BYTES = 6;
+    static final int REQUEST_BYTES = Integer.BYTES + 2 * Long.BYTES;
+
+    private static final int RESPONSE_BYTES = 7;
 
     /** A firewall can pass established connections and drop new ones, so a connection is replaced after this time. */
     private static final int CONNECTION_TICKS = 150;
@@ -34,7 +38,7 @@ final class PeerProbe implements ConnectionHandler {
     private final Network network;
     private final Clock clock;
     private final EventLoop loop;
-    private final int ownBrokerId;
+    private final BrokerRegistration self;
     private final BrokerRegistration peer;
     /** The send times of the unanswered requests of the connection. */
     private final ArrayDeque<Long> requestNanos = new ArrayDeque<>();
@@ -48,20 +52,22 @@ final class PeerProbe implements ConnectionHandler {
     private boolean answered;
     private boolean peerHasSession;
     private boolean peerReachesThisBroker;
+    private OptionalLong confirmationNanos = OptionalLong.empty();
 
-    PeerProbe(Network network, Clock clock, EventLoop loop, int ownBrokerId, BrokerRegistration peer) {
+    PeerProbe(Network network, Clock clock, EventLoop loop, BrokerRegistration self, BrokerRegistration peer) {
         this.network = network;
         this.clock = clock;
         this.loop = loop;
-        this.ownBrokerId = ownBrokerId;
+        this.self = self;
         this.peer = peer;
     }
 
-    static ByteBuf createResponse(int brokerId, boolean hasSession, boolean reachesSender) {
+    static ByteBuf createResponse(int brokerId, boolean hasSession, boolean reachesSender, boolean confirmsSender) {
         return Unpooled.buffer(RESPONSE_BYTES)
                 .writeInt(brokerId)
                 .writeBoolean(hasSession)
-                .writeBoolean(reachesSender);
+                .writeBoolean(reachesSender)
+                .writeBoolean(confirmsSender);
     }
 
     BrokerRegistration getPeer() {
@@ -89,8 +95,13 @@ final class PeerProbe implements ConnectionHandler {
         return peerReachesThisBroker;
     }
 
+    /** Returns the send time of the last request that the peer has confirmed. */
+    OptionalLong getConfirmationNanos() {
+        return confirmationNanos;
+    }
+
     /** While {@code measuresRoundTrips}, each tick sends a request unless one is unanswered. */
-    void onTick(boolean measuresRoundTrips) {
+    void onTick(boolean measuresRoundTrips, long imageIndex) {
         silentTicks = Math.min(silentTicks + 1, TIMEOUT_TICKS);
         if (++connectionTicks >= (isUnreachable() ? TIMEOUT_TICKS : CONNECTION_TICKS)) {
             onClosed();
@@ -102,7 +113,10 @@ final class PeerProbe implements ConnectionHandler {
                         peer.replicationAddress(), ShardReplication.countServices(peer.shardCount()), loop, this);
             }
             requestNanos.add(clock.getMonotonicNanos());
-            connection.send(Unpooled.copyInt(ownBrokerId));
+            connection.send(Unpooled.buffer(REQUEST_BYTES)
+                    .writeInt(self.brokerId())
+                    .writeLong(self.brokerEpoch())
+                    .writeLong(imageIndex));
         }
     }
 
@@ -112,13 +126,16 @@ final class PeerProbe implements ConnectionHandler {
         if (response.readableBytes() == RESPONSE_BYTES && response.readInt() == peer.brokerId()) {
             silentTicks = 0;
             answered = true;
-            if (!requestNanos.isEmpty()) {
-                sampleIndex = (sampleIndex + 1) % ROUND_TRIP_SAMPLE_COUNT;
-                roundTripsMs[sampleIndex] =
-                        (int) TimeUnit.NANOSECONDS.toMillis(clock.getMonotonicNanos() - requestNanos.remove());
-            }
             peerHasSession = response.readBoolean();
             peerReachesThisBroker = response.readBoolean();
+            if (!requestNanos.isEmpty()) {
+                long sendNanos = requestNanos.remove();
+                sampleIndex = (sampleIndex + 1) % ROUND_TRIP_SAMPLE_COUNT;
+                roundTripsMs[sampleIndex] = (int) TimeUnit.NANOSECONDS.toMillis(clock.getMonotonicNanos() - sendNanos);
+                if (response.readBoolean()) {
+                    confirmationNanos = OptionalLong.of(sendNanos);
+                }
+            }
         }
     }
 

@@ -29,7 +29,10 @@ import org.jspecify.annotations.Nullable;
 
 /** A request to the active controller, whose result has the type {@code R}. */
 public sealed interface ControllerRequest<R> {
-    /** A broker that is cut off from the active controller stops serving within this time. */
+    /** How long a broker serves after the controller, or a majority of the brokers, has confirmed that it is not fenced. */
+    Duration LEASE_DURATION = Duration.ofSeconds(8);
+
+    /** The longest wait for the leases of fenced brokers. It exceeds {@link #LEASE_DURATION} by the time to apply a fencing. */
     Duration ISOLATION_TIMEOUT = Duration.ofSeconds(10);
 
     /** Returns this request as one that a client has caused. */

@@ -79,7 +79,7 @@ public record RequestTraits(
         APPLIED,
         /** Like {@link #APPLIED}, and no fenced broker serves clients any more. */
         REVOKED,
-        /** The replies to the earlier topic deletions have been sent, since the request may reuse the name of one. */
+        /** If another topic has had the name, its deletion is in force as with {@link #REVOKED}. */
         EARLIER_DELETIONS;
 
         /** Returns whether the reply can wait for {@link ControllerRequest#ISOLATION_TIMEOUT}. */

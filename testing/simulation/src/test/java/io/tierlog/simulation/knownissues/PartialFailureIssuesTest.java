@@ -21,13 +21,9 @@ class PartialFailureIssuesTest extends KnownIssueFixture {
         assertThat(writeAfterADeletion(Duration.ZERO)).isEmpty();
     }
 
-    /** The server's {@code PauseGuard}, which the simulator lacks, ignores pauses below 700 ms. */
     @Test
-    @ExpectedFailure("A broker counts ticks to notice its isolation, so short pauses extend that beyond the 10 s lease")
     void acknowledgesNoRecordIntoADeletedTopicAfterShortPauses() {
-        Optional<Long> offset = writeAfterADeletion(Duration.ofMillis(600));
-
-        assertPromise(() -> assertThat(offset).isEmpty());
+        assertThat(writeAfterADeletion(Duration.ofMillis(600))).isEmpty();
     }
 
     @Test

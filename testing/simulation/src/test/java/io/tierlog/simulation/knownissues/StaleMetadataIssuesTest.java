@@ -4,9 +4,12 @@ import static io.tierlog.simulatedio.ExpectedFailures.assertPromise;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tierlog.common.PartitionId;
+import io.tierlog.common.RequestException;
+import io.tierlog.metadata.MetadataImage;
 import io.tierlog.metadata.rpc.ControllerClient;
 import io.tierlog.metadata.rpc.ControllerRequest;
 import io.tierlog.simulatedio.ExpectedFailure;
+import io.tierlog.simulatedio.SimulatedNode;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -15,6 +18,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.stream.Stream;
+import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.ListOffsetsRequest;
 import org.junit.jupiter.api.Test;
 
@@ -52,18 +56,80 @@ class StaleMetadataIssuesTest extends KnownIssueFixture {
         assertThat(offset).isEmpty();
     }
 
+    /** The majority cannot tell its isolation from a lost quorum, in which it must serve. */
     @Test
-    @ExpectedFailure(
-            "A majority of the brokers takes its isolation for a lost quorum, and keeps serving a deleted topic")
-    void acknowledgesNoRecordIntoADeletedTopicOnAnIsolatedMajority() {
+    void acknowledgesNoDeletionWhileAnIsolatedMajorityServesTheTopic() {
         PartitionId orders = createTopic("orders", FIRST_BROKERS, LOCAL_ACK);
         produceValue(orders, "first");
         isolateBrokers(List.of(1, 2, 3, 4));
-        simulation.await(getControllerClient(6).sendRequest(new ControllerRequest.DeleteTopic(orders.topicId())));
 
-        Optional<Long> offset = awaitResult(sendBatch(cluster.connectToBroker(1), orders, createBatch("second"), true));
+        assertThat(sendThroughLastBroker(new ControllerRequest.DeleteTopic(orders.topicId())))
+                .isEqualTo(Errors.REQUEST_TIMED_OUT);
+        assertThat(sendThroughLastBroker(new ControllerRequest.AlterAcls(List.of(), List.of())))
+                .isEqualTo(Errors.REQUEST_TIMED_OUT);
+        assertThat(sendThroughLastBroker(buildCreation("orders"))).isEqualTo(Errors.REQUEST_TIMED_OUT);
+        assertThat(sendThroughLastBroker(buildCreation("events"))).isEqualTo(Errors.NONE);
+        assertThat(writeToFirstBroker(orders)).isPresent();
 
-        assertPromise(() -> assertThat(offset).isEmpty());
+        simulation.getNetwork().healAll();
+        assertThat(sendThroughLastBroker(new ControllerRequest.AlterAcls(List.of(), List.of())))
+                .isEqualTo(Errors.NONE);
+        MetadataImage image = cluster.getBroker(1)
+                .findReadyBroker()
+                .getLogServices()
+                .getFirst()
+                .getImage();
+        assertThat(image.getVisibleTopic(orders.topicId())).isNull();
+    }
+
+    @Test
+    void acknowledgesADeletionAfterMostBrokersWereCutOffInTurn() {
+        PartitionId orders = createTopic("orders", List.of(1), LOCAL_ACK);
+        produceValue(orders, "first");
+        for (int brokerId : List.of(4, 3, 2, 1)) {
+            disconnectFromControllers(List.of(brokerId));
+            List.of(5, 6).forEach(otherId -> simulation.getNetwork().partition(getNode(brokerId), getNode(otherId)));
+            runForSeconds(2);
+        }
+
+        assertThat(sendThroughLastBroker(new ControllerRequest.DeleteTopic(orders.topicId())))
+                .isEqualTo(Errors.NONE);
+
+        assertThat(writeToFirstBroker(orders)).isEmpty();
+    }
+
+    @Test
+    void acknowledgesNoRecordIntoADeletedTopicAfterTheQuorumIsLostToo() {
+        PartitionId orders = createTopic("orders", List.of(1), LOCAL_ACK);
+        produceValue(orders, "first");
+        isolateBrokers(List.of(1));
+        assertThat(sendThroughLastBroker(new ControllerRequest.DeleteTopic(orders.topicId())))
+                .isEqualTo(Errors.NONE);
+
+        cluster.getControllers().getNodes().forEach(SimulatedNode::crash);
+        runForSeconds(10);
+        simulation.getNetwork().healAll();
+        runForSeconds(10);
+
+        assertThat(writeToFirstBroker(orders)).isEmpty();
+    }
+
+    @Test
+    void keepsServingWithOnlyTheControllerOrOnlyAMajorityOfTheBrokers() {
+        PartitionId orders = createTopic("orders", List.of(1), LOCAL_ACK);
+        produceValue(orders, "first");
+        killBrokers(List.of(3, 4, 5, 6));
+        runForSeconds(30);
+        assertThat(writeToFirstBroker(orders)).isPresent();
+
+        startBrokers(List.of(3, 4));
+        runForSeconds(3);
+        cluster.getControllers().getNodes().forEach(SimulatedNode::crash);
+
+        for (int secondCount = 0; secondCount < 30; secondCount++) {
+            runForSeconds(1);
+            assertThat(writeToFirstBroker(orders)).isPresent();
+        }
     }
 
     @Test
@@ -145,6 +211,20 @@ class StaleMetadataIssuesTest extends KnownIssueFixture {
         long retentionMs =
                 cluster.getImage().getTopic(orders.topicId()).config().retentionMs();
         assertPromise(() -> assertThat(retentionMs).isEqualTo(86_400_000));
+    }
+
+    private Optional<Long> writeToFirstBroker(PartitionId partitionId) {
+        return awaitResult(sendBatch(cluster.connectToBroker(1), partitionId, createBatch("second"), true));
+    }
+
+    private Errors sendThroughLastBroker(ControllerRequest<?> request) {
+        return simulation.await(getControllerClient(6)
+                .sendRequest(request)
+                .handle((_, failure) -> failure == null ? Errors.NONE : ((RequestException) failure).getError()));
+    }
+
+    private static ControllerRequest.CreateTopic buildCreation(String name) {
+        return new ControllerRequest.CreateTopic(name, -1, -1, List.of(List.of(6)), new TreeMap<>(), false);
     }
 
     private ControllerClient getControllerClient(int brokerId) {

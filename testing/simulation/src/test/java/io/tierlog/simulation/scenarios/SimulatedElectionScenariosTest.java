@@ -253,11 +253,11 @@ class SimulatedElectionScenariosTest extends SimulatedScenarioFixture {
         long latestOffset = history.getReportedLatestOffset();
         simulation.runFor(Duration.ofSeconds(5));
         assertThat(history.getReportedLatestOffset()).isGreaterThan(latestOffset);
-        // Per second, the leader sends five probe requests of 4 bytes, and one response of 6 bytes to the idle
+        // Per second, the leader sends five probe requests of 20 bytes, and one response of 7 bytes to the idle
         // follower.
         assertThat(network.getSentBytes(leader.getNode(), secondFollower.getNode()))
                 .isPositive()
-                .isEqualTo(sentBytes + 5 * (5 * 4 + 6));
+                .isEqualTo(sentBytes + 5 * (5 * 20 + 7));
 
         producer.stopProducing();
         secondFollower.getNode().resumeWorkers();
