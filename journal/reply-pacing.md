@@ -49,13 +49,13 @@ store's mean plus 4 ms, and then with the wait at 40 PUTs a second:
 
 Horizon also has these conditions:
 
-- **The window is five.** A connection that has ever had six requests in flight is not paced. If the client leaves a free slot unused for 8 ms, everything is sent, so a flush does not wait.
+- **The window is five.** A connection that has ever had six requests in flight is not paced. If the client leaves a free slot unused for 20 ms, everything is sent, so a flush does not wait.
 - **Batches are not full.** `BatchLimit` learns `batch.size` from the largest recent batch. Each consecutive full request removes a quarter of the delay.
-- **Waiting makes requests larger.** `RequestGrowth` regresses the record count on the interval. That one statistic excludes devices with one record per request, librdkafka's one partition per request, and most threads that wait for their acknowledgements.
+- **Waiting makes requests larger.** `RequestGrowth` regresses the record count, relative to the current rate, on the interval. That one statistic excludes devices with one record per request, librdkafka's one partition per request, and most threads that wait for their acknowledgements.
 - **Every request in flight** is a non-transactional `acks=all` write to topics with `remote.ack.enable`, without an error or a quota delay. Anything else, and a closing listener, sends the delayed responses at once.
 
 **All figures below are from a model in virtual time**, `ProducerModel` and `StoreModel` in the server's tests: three seeds of 30 s, a PUT every 20 ms, objects that repeat two predecessors, independent PUT times, about 5 ms from the socket to the consumer, and
-no CPU limit. Cells have the range of the consumers' p99 and the worst acknowledgement p99 in ms, or records/s. `PacingComparison`, which has the other rules, is in c5e8c563, and a6bd40ea removes it.
+no CPU limit. Cells have the range of the consumers' p99 and the worst acknowledgement p99 in ms, or records/s. `PacingComparison`, which has the other rules, is in c5e8c563, and a6bd40ea removes it. The table and the next one precede the [two corrections](#what-the-first-model-missed).
 
 | Load, store, records/s | None | Constant | Reserve | Quantile | Horizon |
 |---|---|---|---|---|---|
@@ -99,6 +99,32 @@ Variants of Horizon, one seed each, as the consumers' p99 on the standard store.
 | A minimum elasticity of 0.3, 0.5 or 0.7 | 200 threads with 20 ms of work send 1,468, 1,783 or 2,173 records/s; 2,175 without pacing |
 | Counting free slots as complete responses | 50 ms at 65,000: the Java client uses a free slot within 5 ms |
 
+## What the first model missed
+
+The first benchmark of real brokers had a median pacing delay of 0.1 ms and a consumer p99 of 89 ms at 45,000 records/s on the standard store, two seconds after a step at 110,000. The model had constant rates and a constant network delay. With both varied, it showed two faults:
+
+| Fault | Correction | Consumer p99 on the standard store, two seeds |
+|---|---|---|
+| After a change of rate, the regression mixed two lines, found no slope, and stopped the pacing for seconds | Divide each record count by the rate of the last 16 requests | 49 to 51 ms, then 36 to 37, with steps between 25,000 and 62,500 records/s |
+| A delay of the client's thread looked like a flush, and released every response | 20 ms instead of 8 to use a free slot | 51 to 54 ms, then 44 to 48, at 45,000 records/s with a transit p99 of 10 ms |
+
+**Wrong guess:** that the jitter of arrival times had flattened the slope. Removing the regression changed nothing under jitter, and hysteresis only cost waiting threads their rate.
+
+The model now has a transit time with a median of 0.7 ms and a p99 of 5 ms. With it, and the corrections:
+
+| Load, store, records/s | None | Quantile | Horizon |
+|---|---|---|---|
+| `stock`, fixed, 110,000 | 40; 87 | 24; 76 | 29; 79 |
+| `stock`, fixed, 130,000 | 42 to 44; 92 | 158 to 208; 254 | 36 to 39; 83 |
+| `stock`, standard, 65,000 | 77 to 81; 152 | 37 to 38; 145 | 37 to 39; 150 |
+| `stock`, standard, 80,000 | 78 to 83; 154 | 41 to 43; 145 | 44 to 46; 151 |
+| `stock`, express, 145,000 | 24; 49 | 20; 58 | 23 to 24; 49 |
+| `batching-fleet`, standard, 90,000 | 59 to 60; 131 | 31; 140 | 40 to 41; 139 |
+| 10 waiting threads with 5 ms of work, standard | 147/s | 83/s | 146/s |
+| 200 waiting threads with 100 ms of work, standard | 1140/s | 1045/s | 923/s |
+
+With a transit p99 of 20 ms, as on brokers without spare CPU time, no rule stays under 50 ms.
+
 ## On real processes
 
 One run each, on a heavily loaded machine, with one PUT in flight, a 30 ms store, and a Java producer at 2,000 records/s over 12 partitions. The mean of the `pacing` stage was 30 ms for a default topic, 0.007 ms with `remote.ack.enable=false`,
@@ -106,7 +132,7 @@ and 0.014 ms in transactions. That shows which writes are paced; it is no latenc
 
 ## What remains
 
-- Threads that wait for each acknowledgement look like independent arrivals if they work for about as long as they wait, or if a request has only two records. They then lose up to a fifth of their rate.
+- Threads that wait for each acknowledgement look like independent arrivals if they work for about as long as they wait. They then lose up to a fifth of their rate.
 - Around 100 records/s per connection, requests hold one or two records, so pacing is mostly off while the window already fills. On the standard store the p99 is then 49 to 55 ms.
 - Windows of two to four, and above five, are not paced.
 

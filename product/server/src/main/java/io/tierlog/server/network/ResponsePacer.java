@@ -18,9 +18,9 @@ final class ResponsePacer {
     static final long MAX_INTERVAL_NANOS = 50_000_000;
 
     /** A client that has not used a free slot within this time has nothing to send, and may be waiting in a flush. */
-    private static final long IDLE_TIMEOUT_NANOS = 8_000_000;
+    private static final long IDLE_TIMEOUT_NANOS = 20_000_000;
 
-    /** Limits the effect of a store outage on the estimates. */
+    /** Limits the effect of a store outage or an idle period on the estimates. */
     private static final long MAX_SAMPLE_NANOS = WINDOW_SIZE * MAX_INTERVAL_NANOS;
 
     private static final int DURATION_SAMPLE_COUNT = 32;
@@ -42,8 +42,9 @@ final class ResponsePacer {
 
     /** Records the start of a request that allows pacing; {@code inFlightCount} includes it. */
     void recordRequest(BatchSummary batches, int inFlightCount, long nowNanos) {
-        if (lastRequestFilledWindow) {
-            requestGrowth.addSample(Math.min(nowNanos - lastRequestNanos, MAX_SAMPLE_NANOS), batches.recordCount());
+        long intervalNanos = nowNanos - lastRequestNanos;
+        if (intervalNanos >= 0 && intervalNanos <= MAX_SAMPLE_NANOS) {
+            requestGrowth.addRequest(intervalNanos, batches.recordCount(), lastRequestFilledWindow);
         }
         lastRequestNanos = nowNanos;
         lastRequestFilledWindow = inFlightCount == WINDOW_SIZE;

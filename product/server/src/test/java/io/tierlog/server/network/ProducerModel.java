@@ -87,7 +87,12 @@ final class ProducerModel {
     }
 
     private static final int BATCH_HEADER_BYTES = 61;
-    private static final long NETWORK_NANOS = 500_000;
+    private static final long STEP_NANOS = 5_000_000_000L;
+
+    /** A message's time in the network and until its receiver's thread runs: the median and the p99. */
+    private static final double TRANSIT_MEDIAN_MS = 0.7;
+
+    private static final double TRANSIT_P99_MS = 5;
 
     private final Client client;
     private final StoreModel store;
@@ -100,10 +105,13 @@ final class ProducerModel {
     private final List<ArrayDeque<Batch>> partitions = new ArrayList<>();
     private final ArrayDeque<Request> brokerRequests = new ArrayDeque<>();
     private Runnable acknowledgementListener = () -> {};
+    private double stepFactor = 1;
     private long nowNanos;
     private long eventCount;
     private long lingerTimerNanos;
     private long pacingTimerNanos;
+    private long requestArrivalNanos;
+    private long responseArrivalNanos;
     private int inFlightCount;
     private int nextPartitionIndex;
 
@@ -123,6 +131,11 @@ final class ProducerModel {
             scheduleArrival(addPartition(), rate, durationNanos);
         }
         runEvents(2 * durationNanos);
+    }
+
+    /** Multiplies the rates of {@link #runOpenLoop} by {@code factor} in every second period of {@link #STEP_NANOS}. */
+    void setStepFactor(double factor) {
+        stepFactor = factor;
     }
 
     /** Runs threads that each send a record, wait for its acknowledgement and then work for about {@code workMs}. */
@@ -154,7 +167,8 @@ final class ProducerModel {
     }
 
     private void scheduleArrival(ArrayDeque<Batch> partition, double rate, long endNanos) {
-        double arrivalNanos = nowNanos + arrivalRandom.nextExponential() * 1e9 / rate;
+        double currentRate = nowNanos / STEP_NANOS % 2 == 0 ? rate : rate * stepFactor;
+        double arrivalNanos = nowNanos + arrivalRandom.nextExponential() * 1e9 / currentRate;
         if (arrivalNanos < endNanos) {
             schedule((long) arrivalNanos, () -> {
                 appendRecord(partition);
@@ -217,7 +231,12 @@ final class ProducerModel {
         inFlightCount++;
         BatchSummary summary =
                 new BatchSummary(request.creationNanos.size(), largest.sizeBytes, largest.creationNanos.size());
-        schedule(nowNanos + NETWORK_NANOS, () -> startRequest(request, summary));
+        requestArrivalNanos = Math.max(requestArrivalNanos, drawArrivalNanos());
+        schedule(requestArrivalNanos, () -> startRequest(request, summary));
+    }
+
+    private long drawArrivalNanos() {
+        return nowNanos + StoreModel.drawNanos(TRANSIT_MEDIAN_MS, TRANSIT_P99_MS, brokerRandom);
     }
 
     private void startRequest(Request request, BatchSummary summary) {
@@ -251,7 +270,8 @@ final class ProducerModel {
                 return;
             }
             Request request = brokerRequests.removeFirst();
-            schedule(nowNanos + NETWORK_NANOS, () -> receiveResponse(request));
+            responseArrivalNanos = Math.max(responseArrivalNanos, drawArrivalNanos());
+            schedule(responseArrivalNanos, () -> receiveResponse(request));
         }
     }
 

@@ -35,6 +35,17 @@ class ResponsePacerTest {
                 .isEqualTo(comparison.unpaced().acknowledgement.getCount());
     }
 
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3})
+    void keepsPacingWhenTheRateChanges(long seed) {
+        Comparison comparison = comparePacing(Client.JAVA, Latency.STANDARD, seed, model -> {
+            model.setStepFactor(4);
+            model.runOpenLoop(createRates(16, 600), DURATION_NANOS);
+        });
+
+        assertThat(comparison.paced().consumer.getQuantileMs(0.99)).isLessThan(45);
+    }
+
     @Test
     void spreadsTheRequestsOfAClientWithoutLinger() {
         Comparison comparison = compareOpenLoop(Client.BATCHING_DEVICE, Latency.STANDARD, 1, 900);
@@ -47,8 +58,9 @@ class ResponsePacerTest {
     void delaysNoAcknowledgementOnAFastStore() {
         Comparison comparison = compareOpenLoop(Client.JAVA, Latency.EXPRESS, 1, createRates(16, 5_000));
 
+        // The two runs draw their transit times in different orders, which can move a quantile by one bucket.
         assertThat(comparison.paced().acknowledgement.getQuantileMs(0.99))
-                .isEqualTo(comparison.unpaced().acknowledgement.getQuantileMs(0.99));
+                .isLessThanOrEqualTo(comparison.unpaced().acknowledgement.getQuantileMs(0.99) + 1);
     }
 
     /** One partition exceeds the window's limit, beside others whose batches grow with the interval. */
