@@ -41,7 +41,9 @@ public final class SavedProducerCodec {
 
     /** Returns the producer snapshot at the end of a chain without objects; it is empty if the state is lost. */
     static CompletableFuture<byte[]> decodeProducers(RemoteLog remoteLog) {
-        if (remoteLog.endOffset() == remoteLog.firstOffset() && remoteLog.savedProducers() == null) {
+        if (remoteLog.firstOffset() > 0
+                && remoteLog.endOffset() == remoteLog.firstOffset()
+                && remoteLog.savedProducers() == null) {
             return CompletableFuture.completedFuture(ProducerCodec.encodeInitialSnapshot());
         }
         SavedProducers saved = remoteLog.savedProducers();
