@@ -189,7 +189,7 @@ final class Replica implements PartitionReplication.Listener {
     public void onLeadershipStarted(PartitionLeader leader) {
         TailCursor cursor = tail.getUploads()
                 .openCursor(log, leader.getLeaderEpoch(), served.getRemoteLog(), commitAge, tiering::closeSegmentBelow);
-        PartitionDurability durability = new PartitionDurability(served, log, leader, cursor, appendQueue);
+        PartitionDurability durability = new PartitionDurability(served, log, leader, cursor, appendQueue.getWaits());
         writer = new PartitionWriter(
                 clock, loop, served, log, tiering, leader, transactionRouter, appendQueue, durability);
         served.setLeadership(leader);

@@ -127,16 +127,17 @@ final class RoutingLogService implements LogService {
             return CompletableFuture.completedFuture(null);
         }
         return validation.validateBatch(
-                stageSampler.sampleArrival(new AppendOperation(
-                        appendLinks.get(partitionId.getShardIndex(appendLinks.size())),
-                        partitionId,
-                        leaderEpoch,
-                        records,
-                        waitForIsr,
-                        topic.config().useLogAppendTime(),
-                        timeoutMs,
-                        transaction,
-                        callback)),
+                new AppendOperation(
+                                appendLinks.get(partitionId.getShardIndex(appendLinks.size())),
+                                partitionId,
+                                leaderEpoch,
+                                records,
+                                waitForIsr,
+                                topic.config().useLogAppendTime(),
+                                timeoutMs,
+                                transaction,
+                                callback)
+                        .withSample(stageSampler.sampleArrival()),
                 topic.config());
     }
 

@@ -69,7 +69,7 @@ final class PendingColdReads {
             } else {
                 Read newRead = new Read(key, shareKey, fetcher, partition, maxBytes);
                 readsByShareKey.put(shareKey, newRead);
-                round.addRead(newRead);
+                round.addRead(newRead::startRead);
                 read = newRead;
             }
             reads.put(key, read);

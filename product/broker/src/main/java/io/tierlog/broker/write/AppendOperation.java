@@ -162,8 +162,10 @@ public final class AppendOperation implements Runnable, ValidationScheduler.Task
         failure = refusal;
     }
 
-    void setSample(StageSampler.Sample newSample) {
+    /** Times the stages of this batch with {@code newSample}, unless that is null. */
+    public AppendOperation withSample(StageSampler.@Nullable Sample newSample) {
         sample = newSample;
+        return this;
     }
 
     /** Returns null unless the stages of this batch are timed. */

@@ -4,7 +4,6 @@ import io.tierlog.common.Metrics;
 import io.tierlog.common.PartitionId;
 import io.tierlog.common.RequestException;
 import io.tierlog.common.io.Worker;
-import io.tierlog.replication.protocol.TickQueue;
 import io.tierlog.storage.DiskBudget;
 import io.tierlog.storage.LogStore;
 import java.util.ArrayDeque;
@@ -36,7 +35,7 @@ public final class AppendQueue {
     private final ArrayDeque<AppendOperation> deferredOperations = new ArrayDeque<>();
     private final LongAdder appendedBytes;
     private final LongAdder appendedRecords;
-    private final TickQueue ticks = new TickQueue();
+    private final ShardWaits waits = new ShardWaits();
 
     /** The bytes that arrived at a nearly full log store. A partition with a deferred batch exceeds the allowance. */
     private final Map<PartitionId, Long> chargedBytes = new HashMap<>();
@@ -45,7 +44,7 @@ public final class AppendQueue {
     private boolean hasDeferredProgress;
 
     private long uncommittedBytes;
-    private long storeWaitingBytes;
+
     private boolean waitingForSpace;
 
     public AppendQueue(
@@ -114,18 +113,8 @@ public final class AppendQueue {
         appendedRecords.add(recordCount);
     }
 
-    /** Returns the bytes of the requests that wait for the bucket, in all partitions of this shard. */
-    long getStoreWaitingBytes() {
-        return storeWaitingBytes;
-    }
-
-    void addStoreWaitingBytes(long changeBytes) {
-        storeWaitingBytes += changeBytes;
-    }
-
-    /** Runs {@code task} once, at the next tick. */
-    void requestTick(Runnable task) {
-        ticks.addTask(task);
+    public ShardWaits getWaits() {
+        return waits;
     }
 
     public void onTick() {
@@ -135,7 +124,7 @@ public final class AppendQueue {
             chargedBytes.clear();
             deferredOperations.forEach(this::exhaustAllowance);
         }
-        ticks.runTasks();
+        waits.onTick();
     }
 
     private void waitForSpace() {

@@ -28,7 +28,7 @@ public final class PartitionDurability {
     private final LocalLog log;
     private final PartitionLeader leader;
     private final TailCursor cursor;
-    private final AppendQueue appendQueue;
+    private final ShardWaits shardWaits;
     private final DurabilityState state;
     private final OffsetWaiters waiters;
     private final StoreBackpressure backpressure;
@@ -37,16 +37,12 @@ public final class PartitionDurability {
 
     /** Starts after {@code leader} has started its epoch, and before it appends a record. */
     public PartitionDurability(
-            ServedPartition partition,
-            LocalLog log,
-            PartitionLeader leader,
-            TailCursor cursor,
-            AppendQueue appendQueue) {
+            ServedPartition partition, LocalLog log, PartitionLeader leader, TailCursor cursor, ShardWaits shardWaits) {
         this.partition = partition;
         this.log = log;
         this.leader = leader;
         this.cursor = cursor;
-        this.appendQueue = appendQueue;
+        this.shardWaits = shardWaits;
         this.state = new DurabilityState(
                 partition.getTopic().readsAheadOfBucket(),
                 log.getEpochs().getLast().startOffset(),
@@ -56,8 +52,8 @@ public final class PartitionDurability {
                         Math.max(
                                 log.getStableEndOffset(), StableOffsets.findLastStableOffset(partition.getRemoteLog())),
                         log.getTransactions().getLastStableOffset()));
-        this.waiters = new OffsetWaiters(state, appendQueue::addStoreWaitingBytes);
-        this.backpressure = new StoreBackpressure(state, waiters, cursor, appendQueue::getStoreWaitingBytes);
+        this.waiters = new OffsetWaiters(state, shardWaits::addStoreWaitingBytes);
+        this.backpressure = new StoreBackpressure(state, waiters, cursor, shardWaits::getStoreWaitingBytes);
         state.onSynced(log.getSyncedPosition().endOffset());
         readHighWatermark();
         cursor.setListener(this::onStored);
@@ -165,7 +161,7 @@ public final class PartitionDurability {
         requestAwaitedUpload();
         if (!tickRequested && !waiters.isEmpty()) {
             tickRequested = true;
-            appendQueue.requestTick(this::onTick);
+            shardWaits.requestTick(this::onTick);
         }
     }
 
@@ -226,7 +222,7 @@ public final class PartitionDurability {
         }
         tickRequested = !waiters.isEmpty();
         if (tickRequested) {
-            appendQueue.requestTick(this::onTick);
+            shardWaits.requestTick(this::onTick);
         }
     }
 

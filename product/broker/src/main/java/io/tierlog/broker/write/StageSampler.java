@@ -5,13 +5,14 @@ import io.tierlog.common.Metrics;
 import io.tierlog.common.ProduceStage;
 import io.tierlog.common.RequestException;
 import io.tierlog.common.io.Clock;
+import org.jspecify.annotations.Nullable;
 
 /** Times the append and the replication of every 16th batch that arrives on one event loop. Owned by that loop. */
 public final class StageSampler {
     private static final int SAMPLE_DISTANCE = 16;
 
     /** One timed batch. It moves to the partition's shard with its operation. */
-    final class Sample implements OffsetWaiters.Callback {
+    public final class Sample implements OffsetWaiters.Callback {
         private long stageStartNanos = clock.getMonotonicNanos();
 
         void onAppended() {
@@ -44,11 +45,8 @@ public final class StageSampler {
         this.replicationDurations = ProduceStage.REPLICATION.createHistogram(metrics);
     }
 
-    /** Counts the arrival of {@code operation}, and returns it. */
-    public AppendOperation sampleArrival(AppendOperation operation) {
-        if (batchCount++ % SAMPLE_DISTANCE == 0) {
-            operation.setSample(new Sample());
-        }
-        return operation;
+    /** Counts the arrival of a batch, and returns null unless it is timed. */
+    public @Nullable Sample sampleArrival() {
+        return batchCount++ % SAMPLE_DISTANCE == 0 ? new Sample() : null;
     }
 }

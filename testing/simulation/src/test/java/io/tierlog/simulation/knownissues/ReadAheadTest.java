@@ -205,7 +205,8 @@ class ReadAheadTest extends KnownIssueFixture {
         assertThat(produceValue(orders, "later")).isEqualTo(SKIP_TARGET);
 
         startBrokers(List.of(3));
-        cluster.waitUntilHealthy();
+cluster.waitUntilHealthy();
+runForSeconds(1);
 
         assertThat(getNode(3).getDisk().listFiles())
                 .anyMatch(path -> path.toString().contains("retained"));
