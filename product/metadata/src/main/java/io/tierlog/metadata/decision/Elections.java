@@ -293,6 +293,8 @@ final class Elections {
             change.electLeader(winner.brokerId());
             if (entry.requireTopic(change.getPartitionId().topicId()).readsAheadOfBucket()) {
                 change.skipReadAhead(checks.findStoredEnd(change));
+                // The winner's disk may have another history than the replicas that kept running.
+                change.markAllRestarted();
             }
         }
     }

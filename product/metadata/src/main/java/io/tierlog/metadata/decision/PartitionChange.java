@@ -175,12 +175,13 @@ final class PartitionChange {
         setLeader(brokerId, false);
     }
 
-    /**
-     * Makes the leaders skip what consumers may have read above {@code storedEnd}. The winner's disk may have another history than
-     * the replicas that kept running, so those must report their logs before they can lead.
-     */
+    /** Makes the leaders skip what consumers may have read above {@code storedEnd}. */
     void skipReadAhead(LogPosition storedEnd) {
         readAhead = readAhead.withSkip(storedEnd);
+    }
+
+    /** Makes every eligible replica report its log before it can lead. */
+    void markAllRestarted() {
         restartedReplicas = eligibleReplicas;
     }
 

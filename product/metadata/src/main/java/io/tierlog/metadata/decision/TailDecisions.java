@@ -12,6 +12,7 @@ import io.tierlog.metadata.TailExtent;
 import io.tierlog.metadata.TailStream;
 import io.tierlog.metadata.TailStream.Status;
 import io.tierlog.metadata.TailStreams;
+import io.tierlog.metadata.Topic;
 import io.tierlog.metadata.rpc.ControllerRequest;
 import java.time.Duration;
 import java.util.List;
@@ -115,6 +116,9 @@ public final class TailDecisions {
                     requiredExtents,
                     Math.max(objectEndSequence, stream.trimSequence()) < sequence,
                     image.clusterTimeMs())));
+            if (stream.requiresSeal()) {
+                skipReadAheadOfSwitchedTopics();
+            }
         }
     }
 
@@ -147,6 +151,28 @@ public final class TailDecisions {
         entry.getImage().tail().streams().values().stream()
                 .filter(stream -> !stream.hasSeal() && !stream.requiresSeal())
                 .forEach(stream -> entry.addRecord(new MetadataRecord.TailStreamChanged(stream.withRequiredSeal())));
+        skipReadAheadOfSwitchedTopics();
+    }
+
+    /**
+     * The election of a topic without {@code remote.ack.enable} skips nothing. So a partition that has no leader at the switch, or at
+     * the seal of a stream from before it, gets its skip target now.
+     */
+    private void skipReadAheadOfSwitchedTopics() {
+        MetadataImage image = entry.getImage();
+        CompletenessChecks checks = new CompletenessChecks(entry);
+        image.forEachPartition((partitionId, partition) -> {
+            Topic topic = entry.requireTopic(partitionId.topicId());
+            if (!partition.state().hasWritableLeader()
+                    && topic.remoteAckSwitchOffCount() > 0
+                    && !topic.config().remoteAckEnabled()) {
+                PartitionChange change = new PartitionChange(partitionId, partition);
+                change.skipReadAhead(checks.findStoredEnd(change));
+                if (!change.getState().equals(partition.state())) {
+                    entry.addRecord(new MetadataRecord.PartitionChanged(partitionId, change.buildNextState()));
+                }
+            }
+        });
     }
 
     TailStream registerStream(ControllerRequest.RegisterTailStream request) {

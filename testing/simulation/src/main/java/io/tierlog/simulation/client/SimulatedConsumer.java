@@ -291,8 +291,8 @@ public final class SimulatedConsumer {
                     && checker.getCompactionCheck(read.partitionId()).wasRemoved(position, position + 1)) {
                 position = checker.skipGaps(read.partitionId(), position + 1);
             }
-            // Of several skips in a row, a response may omit the first and have the last.
-            if (position == checker.getCommits(read.partitionId()).passSkips(batch.baseOffset())) {
+            // A response may have a skip that the steps above have passed, also one that a later gap covers.
+            if (checker.getCommits(read.partitionId()).passSkips(batch.baseOffset()) > batch.baseOffset()) {
                 position = Math.min(position, Math.max(batch.baseOffset(), batchStartPosition));
             }
             history.checkCondition(

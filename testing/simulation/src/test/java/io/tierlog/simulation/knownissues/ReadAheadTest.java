@@ -205,8 +205,8 @@ class ReadAheadTest extends KnownIssueFixture {
         assertThat(produceValue(orders, "later")).isEqualTo(SKIP_TARGET);
 
         startBrokers(List.of(3));
-cluster.waitUntilHealthy();
-runForSeconds(1);
+        cluster.waitUntilHealthy();
+        runForSeconds(1);
 
         assertThat(getNode(3).getDisk().listFiles())
                 .anyMatch(path -> path.toString().contains("retained"));
@@ -242,6 +242,40 @@ runForSeconds(1);
         runForSeconds(30);
 
         assertThat(getRemoteLog(single).endOffset()).isEqualTo(SKIP_TARGET + laterRecordCount);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void reusesNoOffsetThatWasReadBeforeRemoteAckIsSwitchedOff(boolean switchesBeforeTheCrash) {
+        List<SimulatedDisk.Snapshot> oldDisks = copyDisks();
+        writeUnstoredRecord();
+        disconnectFromControllers(FIRST_BROKERS);
+        if (switchesBeforeTheCrash) {
+            cluster.getControllers().startControllers();
+            runForSeconds(1);
+            changeSettings(orders, LOCAL_ACK);
+        }
+        killBrokers(FIRST_BROKERS);
+        FIRST_BROKERS.forEach(brokerId -> getNode(brokerId).getDisk().restoreSnapshot(oldDisks.get(brokerId - 1)));
+        runForSeconds(1);
+        simulation.getNetwork().healAll();
+        cluster.getControllers().startControllers();
+        startBrokers(FIRST_BROKERS);
+        runForSeconds(15);
+        changeSettings(orders, LOCAL_ACK);
+        recoverPartitions();
+
+        assertThat(produceValue(orders, "later")).isEqualTo(SKIP_TARGET);
+    }
+
+    @Test
+    void skipsNothingAfterACrashThatFollowsASwitchOffOnAWorkingStore() {
+        changeSettings(orders, LOCAL_ACK);
+        runForSeconds(10);
+        killBrokers(FIRST_BROKERS);
+        recoverPartitions();
+
+        assertThat(produceValue(orders, "second")).isEqualTo(1);
     }
 
     @Test
