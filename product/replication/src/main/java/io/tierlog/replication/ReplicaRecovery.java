@@ -173,10 +173,11 @@ final class ReplicaRecovery {
 
     /**
      * Handles a leader that lacks the committed records from {@code offset} on, because it was elected among old disks. With
-     * {@code remote.ack.enable} it has every record of the bucket, so none of them was acknowledged with {@code acks=all}.
+     * {@code remote.ack.enable} it has every record of the bucket, so none of them was acknowledged with {@code acks=all}. A skip
+     * target above {@code offset} shows such an election also after the setting is switched off.
      */
     private void replaceCommittedRecords(long offset, int leaderEpoch) {
-        if (!replica.getTopic().readsAheadOfBucket()) {
+        if (!replica.getTopic().readsAheadOfBucket() && offset >= getState().getSkipTarget()) {
             LOG.error(
                     "Keeping the log of partition={}: the leader (leaderEpoch={}) lacks the committed offsets [{}, {})",
                     log.getPartitionId(),
