@@ -130,7 +130,7 @@ public final class OffsetQueries {
 
             request.awaitFuture(
                     timestamp == ListOffsetsRequest.MAX_TIMESTAMP
-                            ? records.findMaxTimestamp()
+                            ? records.findMaxTimestamp(limitOffset)
                             : records.findTimestamp(timestamp, remoteLog.logStartOffset()),
                     anyMatch -> {
                         Optional<TimestampMatch> match = anyMatch.filter(found -> found.offset() < limitOffset);

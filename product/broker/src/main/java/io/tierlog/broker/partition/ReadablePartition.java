@@ -57,6 +57,6 @@ public interface ReadablePartition {
     /** Returns the first committed record from {@code startOffset} on at or after {@code timestamp}, even a hidden one. */
     CompletableFuture<Optional<TimestampMatch>> findTimestamp(long timestamp, long startOffset);
 
-    /** Returns the first committed record with the highest timestamp. */
-    CompletableFuture<Optional<TimestampMatch>> findMaxTimestamp();
+    /** Returns the first record with the highest timestamp below {@code limitOffset}, which is a read limit. */
+    CompletableFuture<Optional<TimestampMatch>> findMaxTimestamp(long limitOffset);
 }

@@ -44,7 +44,7 @@ public record RemoteOnlyPartition(PartitionTiering tiering, RemoteLog remoteLog)
     }
 
     @Override
-    public CompletableFuture<Optional<TimestampMatch>> findMaxTimestamp() {
-        return tiering.findMaxTimestamp(getHighWatermark(), true);
+    public CompletableFuture<Optional<TimestampMatch>> findMaxTimestamp(long limitOffset) {
+        return tiering.findMaxTimestamp(limitOffset, true);
     }
 }

@@ -103,7 +103,7 @@ public record TieredPartition(LocalLog log, PartitionTiering tiering, RemoteLog 
     }
 
     @Override
-    public CompletableFuture<Optional<TimestampMatch>> findMaxTimestamp() {
-        return tiering.findMaxTimestamp(getReadLimitOffset(false), false);
+    public CompletableFuture<Optional<TimestampMatch>> findMaxTimestamp(long limitOffset) {
+        return tiering.findMaxTimestamp(limitOffset, false);
     }
 }

@@ -110,7 +110,7 @@ final class UploadedPartition implements RemotePartition, ReadInputs {
     }
 
     @Override
-    public CompletableFuture<Optional<TimestampMatch>> findMaxTimestamp() {
-        return reader.findMaxTimestamp(getHighWatermark(), true);
+    public CompletableFuture<Optional<TimestampMatch>> findMaxTimestamp(long limitOffset) {
+        return reader.findMaxTimestamp(limitOffset, true);
     }
 }

@@ -163,7 +163,7 @@ public final class FakePartition implements ReadablePartition, Leadership {
     }
 
     @Override
-    public CompletableFuture<Optional<TimestampMatch>> findMaxTimestamp() {
+    public CompletableFuture<Optional<TimestampMatch>> findMaxTimestamp(long limitOffset) {
         return CompletableFuture.completedFuture(Optional.empty());
     }
 

@@ -102,6 +102,21 @@ class ReadAheadTest extends KnownIssueFixture {
         assertThat(fetchFrom(brokerId, SKIP_TARGET, false)).containsEntry(SKIP_TARGET, "beyond");
     }
 
+    @ParameterizedTest
+    @ValueSource(longs = {ListOffsetsRequest.MAX_TIMESTAMP, 1000})
+    void findsAnUnstoredRecordByTimeOnlyForUncommittedReads(long timestamp) {
+        store.setOutage(true);
+        MemoryRecords batch = MemoryRecords.withRecords(Compression.NONE, new SimpleRecord(1000, new byte[1]));
+        simulation.await(sendBatch(cluster.connectToBroker(1), orders, batch, false));
+        runForSeconds(8);
+
+        assertThat(simulation.await(listOffset(1, timestamp, false))).isEqualTo(1);
+        assertThat(simulation.await(listOffset(1, timestamp, true))).isEqualTo(timestamp < 0 ? 0 : -1);
+        store.clearFaults();
+        runForSeconds(3);
+        assertThat(simulation.await(listOffset(1, timestamp, true))).isEqualTo(1);
+    }
+
     @Test
     void servesInheritedButNoNewRecordsAfterAFailoverInAStoreOutage() {
         store.setOutage(true);
@@ -351,10 +366,13 @@ class ReadAheadTest extends KnownIssueFixture {
     }
 
     private CompletableFuture<Long> listOffset(int brokerId, boolean readCommitted) {
+        return listOffset(brokerId, ListOffsetsRequest.LATEST_TIMESTAMP, readCommitted);
+    }
+
+    private CompletableFuture<Long> listOffset(int brokerId, long timestamp, boolean readCommitted) {
         return cluster.connectToBroker(brokerId)
                 .callBroker(
-                        service -> service.listOffset(
-                                orders, -1, ListOffsetsRequest.LATEST_TIMESTAMP, readCommitted, 30_000),
+                        service -> service.listOffset(orders, -1, timestamp, readCommitted, 30_000),
                         Duration.ofSeconds(30))
                 .thenApply(listed -> listed.offset());
     }
