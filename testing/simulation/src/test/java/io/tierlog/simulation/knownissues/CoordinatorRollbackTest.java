@@ -54,11 +54,7 @@ class CoordinatorRollbackTest extends KnownIssueFixture {
         simulation.addEventHook(() -> {
             long supersededOffset = getRemoteLog(offsetsPartition).supersededOffset();
             if (supersededOffset > 0) {
-                assertThat(Math.max(
-                                cluster.getImage()
-                                        .getCommittedLog(offsetsPartition)
-                                        .endOffset(),
-                                cluster.getImage().findStoredEndOffset(offsetsPartition)))
+                assertThat(cluster.getImage().getCommittedLog(offsetsPartition).endOffset())
                         .isGreaterThan(supersededOffset);
             }
         });

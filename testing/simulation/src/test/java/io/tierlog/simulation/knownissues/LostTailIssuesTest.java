@@ -299,6 +299,7 @@ class LostTailIssuesTest extends KnownIssueFixture {
                         .await(replacedLeader.callBroker(
                                 service -> fetchValues(service, orders, gap.startOffset(), ""), Duration.ofSeconds(3)))
                         .keySet())
+                .isNotEmpty()
                 .allMatch(gap::containsOffset);
     }
 
