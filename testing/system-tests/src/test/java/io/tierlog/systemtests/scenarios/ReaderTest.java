@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tierlog.cli.cluster.NodeName;
+import io.tierlog.metadata.ReadAhead;
 import io.tierlog.server.status.ClusterStatus;
 import io.tierlog.simulatedio.ExpectedFailure;
 import io.tierlog.systemtests.harness.CommandResult;
@@ -187,7 +188,7 @@ class ReaderTest {
             CLUSTER.startNodes();
         }
 
-        assertThat(readers.getOffset(partition, OffsetSpec.latest())).isEqualTo(2);
+        assertThat(readers.getOffset(partition, OffsetSpec.latest())).isEqualTo(2 + ReadAhead.MARGIN);
         assertThat(readers.getOffset(partition, OffsetSpec.forTimestamp(timestamp)))
                 .isEqualTo(1);
     }
@@ -407,7 +408,7 @@ class ReaderTest {
         assertThat(readers.readValues(partition)).containsExactly("first");
         try (var consumer = readers.createConsumer(Map.of("fetch.max.wait.ms", 100, "auto.offset.reset", "none"))) {
             consumer.assign(List.of(partition));
-            consumer.seek(partition, 2);
+            consumer.seek(partition, 2 + ReadAhead.MARGIN);
             CLUSTER.killNodes(NodeName.nameBroker(3));
             try {
                 assertThat(consumer.poll(Duration.ofSeconds(2))).isEmpty();
