@@ -55,7 +55,8 @@ Each file records one design decision or measurement: the problem, every option 
 - [reversible-deletion](reversible-deletion.md): Undelete, holds and purges.
 - [name-reuse](name-reuse.md): A topic continues above the offsets and leader epochs of the earlier topics of its name.
 - [audit-log](audit-log.md): Events are in the metadata log, and older ones move to objects.
-- [format-evolution](format-evolution.md): Added fields are marked, and one feature level gates all formats.
+- [format-evolution](format-evolution.md): Added fields are marked, and one feature level gates all formats. Its rules for unknown fields and for raising the level are superseded by feature-levels.
+- [feature-levels](feature-levels.md): Rolling upgrades: connections negotiate, one encoder obeys the level, and a node asks before it opens its directory.
 - [security](security.md): Nodes share one secret; how clients log in and are authorized.
 - [operator-view](operator-view.md): Status, metrics and logs, from what a trial of Kafka's tiered storage lacked.
 - [launcher](launcher.md): Building and running from a checkout.

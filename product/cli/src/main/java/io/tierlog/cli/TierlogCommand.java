@@ -19,6 +19,7 @@ import io.tierlog.cli.operator.FlushCommand;
 import io.tierlog.cli.operator.LocateCommand;
 import io.tierlog.cli.operator.PartitionCommand;
 import io.tierlog.cli.operator.StatusCommand;
+import io.tierlog.cli.operator.UpgradeCommand;
 import io.tierlog.cli.placement.BrokerCommand;
 import io.tierlog.cli.recovery.EnableDeletionCommand;
 import io.tierlog.cli.recovery.RestoreCommand;
@@ -26,9 +27,9 @@ import io.tierlog.cli.recovery.VerifyCommand;
 import io.tierlog.cli.support.BaseCommand;
 import io.tierlog.cli.support.FailureMessages;
 import io.tierlog.common.config.TypedInput;
+import io.tierlog.common.format.Release;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Objects;
 import java.util.stream.Stream;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -44,7 +45,7 @@ import picocli.CommandLine.ScopeType;
         description =
                 "A partitioned, replicated log that speaks the Kafka protocol and tiers to an S3-compatible store.",
         footer = "%nExit codes: 0 for success, 1 for a failure, 2 for wrong usage.",
-        versionProvider = TierlogCommand.ManifestVersion.class)
+        versionProvider = TierlogCommand.ReleaseVersion.class)
 public final class TierlogCommand {
     private static final int USAGE_WIDTH = 110;
     private static final List<Class<?>> SUBCOMMANDS = List.of(
@@ -57,6 +58,7 @@ public final class TierlogCommand {
             FlushCommand.class,
             PartitionCommand.class,
             BrokerCommand.class,
+            UpgradeCommand.class,
             VerifyCommand.class,
             RestoreCommand.class,
             EnableDeletionCommand.class,
@@ -146,11 +148,10 @@ public final class TierlogCommand {
         return CommandLine.ExitCode.SOFTWARE;
     }
 
-    static final class ManifestVersion implements IVersionProvider {
+    static final class ReleaseVersion implements IVersionProvider {
         @Override
         public String[] getVersion() {
-            String version = TierlogCommand.class.getPackage().getImplementationVersion();
-            return new String[] {"tierlog " + Objects.requireNonNullElse(version, "(not packaged)")};
+            return new String[] {"tierlog " + Release.CURRENT.version()};
         }
     }
 }

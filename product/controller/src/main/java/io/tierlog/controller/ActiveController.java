@@ -3,6 +3,7 @@ package io.tierlog.controller;
 import io.tierlog.common.PartitionId;
 import io.tierlog.common.RequestException;
 import io.tierlog.common.StoreAccess;
+import io.tierlog.common.format.Release;
 import io.tierlog.common.io.Connection;
 import io.tierlog.common.io.EventLoop;
 import io.tierlog.common.io.NodeEnvironment;
@@ -18,6 +19,7 @@ import io.tierlog.metadata.decision.LogReports;
 import io.tierlog.metadata.rpc.BrokerStart;
 import io.tierlog.metadata.rpc.ControllerRequest;
 import io.tierlog.metadata.rpc.ProposalPriority;
+import io.tierlog.metadata.rpc.RequestTraits;
 import io.tierlog.metadata.wire.AppliedPosition;
 import io.tierlog.metadata.wire.BrokerCondition;
 import io.tierlog.metadata.wire.BrokerMessage;
@@ -91,6 +93,7 @@ final class ActiveController implements BucketJobs.Host {
     private final SessionSynchronizer synchronizer;
     private final PeriodicDecisions periodicDecisions;
     private final RecentChanges recentChanges;
+    private final ReleaseRegistrar releases;
     private @Nullable BucketJobs bucketJobs;
 
     ActiveController(
@@ -135,6 +138,7 @@ final class ActiveController implements BucketJobs.Host {
                         this::computeMedianClockMs,
                         config.deletionDelay().toMillis()),
                 owner::restartLeadership);
+        this.releases = new ReleaseRegistrar(log, loop, proposals, readers, this::getImage);
         this.repeatedReports = new RepeatedReports(logReports, proposals);
         this.synchronizer = new SessionSynchronizer(
                 history, worker, config.snapshotChunkBytes(), environment.fatalErrorHandler(), loop);
@@ -147,6 +151,7 @@ final class ActiveController implements BucketJobs.Host {
             readers.startInitialDelay();
             propagation.start();
             periodicDecisions.start();
+            releases.start();
             bucketJobs = bucketJobsFactory.createJobs(loop, this);
             bucketJobs.start();
             owner.onActivated();
@@ -163,7 +168,11 @@ final class ActiveController implements BucketJobs.Host {
         return bucketJobs == null
                 ? null
                 : new ControllerMessage.Active(
-                        getImage().clusterId(), getImage().generation(), term, bucketJobs.getFailure());
+                        getImage().clusterId(),
+                        getImage().generation(),
+                        term,
+                        getImage().featureLevel(),
+                        bucketJobs.getFailure());
     }
 
     ControllerMessage.ClusterClocks readClocks() {
@@ -203,7 +212,10 @@ final class ActiveController implements BucketJobs.Host {
     void handleDelta(LogEntry entry, byte[] frame) {
         synchronizer.recordDelta(frame);
         for (BrokerSession session : listSessions()) {
-            if (session.isSubscribed()) {
+            if (!session.supportsLevel(getImage().featureLevel())) {
+                // The node was not registered when the level rose. It stops at the status of its next connection.
+                session.close(false);
+            } else if (session.isSubscribed()) {
                 session.sendFrame(frame);
             }
         }
@@ -220,6 +232,7 @@ final class ActiveController implements BucketJobs.Host {
         session.recordWallClock(hello.wallClockMs(), environment.clock().getMonotonicNanos());
         AppliedPosition applied = hello.highestApplied();
         if (bucketJobs == null
+                || !session.supportsLevel(getImage().featureLevel())
                 || (applied != null && !applied.clusterId().equals(getImage().clusterId()))
                 || !detector.addSession(session)) {
             session.close(false);
@@ -238,6 +251,7 @@ final class ActiveController implements BucketJobs.Host {
         BrokerSession session = new BrokerSession(connection, hello);
         AppliedPosition applied = hello.highestApplied();
         if (bucketJobs == null
+                || !session.supportsLevel(getImage().featureLevel())
                 || (applied != null && (!applied.clusterId().equals(getImage().clusterId()) || lacksEntry(applied)))) {
             session.close(false);
         } else {
@@ -322,6 +336,8 @@ final class ActiveController implements BucketJobs.Host {
     /** It precedes every session, so no broker acknowledges a write under the default of an older release or snapshot. */
     private void decideFirstEntry(EntryBuilder entry) {
         formatCluster(entry);
+        // Data of an older release takes the lowest level. The handshake admits only peers that support it.
+        entry.getUpgradeDecisions().raiseLevel(environment.release().levels().minLevel());
         entry.setRemoteAckDefault(
                 config.remoteAckDefault(), config.listenAddress().host());
     }
@@ -331,6 +347,8 @@ final class ActiveController implements BucketJobs.Host {
         if (!entry.getImage().isFormatted()) {
             long originMs = Math.max(0, environment.clock().getWallClockMillis());
             entry.formatCluster(environment.generateId(), originMs);
+            entry.getUpgradeDecisions()
+                    .raiseLevel(environment.release().levels().maxLevel());
             clusterClock.resetTime(originMs);
         }
     }
@@ -341,8 +359,7 @@ final class ActiveController implements BucketJobs.Host {
     }
 
     private static void confirmReport(BrokerSession session, long requestId) {
-        session.sendMessage(
-                new ControllerMessage.Result(requestId, MetadataCodec.encodeResult(new ControllerRequest.Done())));
+        session.sendResult(requestId, new ControllerRequest.Done());
     }
 
     /** A replaced leader can pass an entry of this one to a broker before this one has applied it. That broker connects again. */
@@ -369,19 +386,22 @@ final class ActiveController implements BucketJobs.Host {
     }
 
     private void handleRequest(BrokerSession session, BrokerMessage.Request request) {
-        PartitionId partitionId = request.request().getTraits().surveyedPartition();
-        if (partitionId == null) {
+        RequestTraits traits = request.request().getTraits();
+        PartitionId partitionId = traits.surveyedPartition();
+        if (traits.refreshesReleases()) {
+            releases.queryReleases(registration -> prepareRequest(session, request, registration));
+        } else if (partitionId == null) {
             prepareRequest(session, request, _ -> {});
         } else {
             surveys.startSurvey(
                     partitionId,
                     answers -> prepareRequest(
-                            session, request, image -> logReports.applySurvey(image, partitionId, answers)));
+                            session, request, entry -> logReports.applySurvey(entry.getImage(), partitionId, answers)));
         }
     }
 
     private void prepareRequest(
-            BrokerSession session, BrokerMessage.Request request, Consumer<MetadataImage> beforeDecision) {
+            BrokerSession session, BrokerMessage.Request request, Consumer<EntryBuilder> beforeDecision) {
         CompletableFuture<Void> preparation = Objects.requireNonNull(bucketJobs)
                 .prepareRequest(request.request().getTraits());
         if (preparation == null) {
@@ -398,9 +418,9 @@ final class ActiveController implements BucketJobs.Host {
     }
 
     private void proposeRequest(
-            BrokerSession session, BrokerMessage.Request request, Consumer<MetadataImage> beforeDecision) {
+            BrokerSession session, BrokerMessage.Request request, Consumer<EntryBuilder> beforeDecision) {
         proposeInSession(session, request.request().getTraits().priority(), entry -> {
-            beforeDecision.accept(entry.getImage());
+            beforeDecision.accept(entry);
             Runnable reply = decideRequest(entry, session, request);
             return () -> propagation.submitReply(session, request, reply);
         });
@@ -428,10 +448,13 @@ final class ActiveController implements BucketJobs.Host {
             return () -> {};
         }
         try {
+            Release release = session.getHello().release();
+            entry.getUpgradeDecisions().requireSupportedLevel(release);
             if (register.assignments() != null) {
                 entry.adoptAssignments(register.assignments());
             }
             long brokerEpoch = entry.registerBroker(start);
+            entry.getUpgradeDecisions().registerBrokerRelease(start.brokerId(), release);
             return () -> {
                 LOG.info(
                         "Broker {} registered with brokerEpoch={}, directoryId={}",
@@ -447,14 +470,17 @@ final class ActiveController implements BucketJobs.Host {
 
     private Runnable decideRequest(EntryBuilder entry, BrokerSession session, BrokerMessage.Request request) {
         try {
+            if (entry.getImage().featureLevel() < environment.release().levels().maxLevel()) {
+                // The encoder refuses a request that uses a feature of a higher level.
+                MetadataCodec.encodeValue(request.request(), entry.getImage().featureLevel());
+            }
             Object result = recentChanges.decideRequest(
                     entry.getImage(), request, () -> entry.decideRequest(request.request()));
             if (request.request() instanceof ControllerRequest.ResignLeadership) {
                 // Otherwise the partition would return to its preferred replica with the next tick.
                 periodicDecisions.recordBrokerChange();
             }
-            return () -> session.sendMessage(
-                    new ControllerMessage.Result(request.requestId(), MetadataCodec.encodeResult(result)));
+            return () -> session.sendResult(request.requestId(), result);
         } catch (RequestException e) {
             return () -> session.sendMessage(new ControllerMessage.Rejection(
                     request.requestId(), e.getError().code(), String.valueOf(e.getMessage())));

@@ -3,6 +3,7 @@ package io.tierlog.controller;
 import io.netty.buffer.Unpooled;
 import io.tierlog.common.io.Connection;
 import io.tierlog.metadata.BrokerRegistration;
+import io.tierlog.metadata.codec.MetadataCodec;
 import io.tierlog.metadata.wire.BrokerCondition;
 import io.tierlog.metadata.wire.BrokerMessage;
 import io.tierlog.metadata.wire.ControllerMessage;
@@ -38,7 +39,16 @@ final class BrokerSession {
     }
 
     void sendMessage(ControllerMessage message) {
-        connection.send(ControllerMessage.CODEC.encodeFrame(message));
+        ControllerMessage.CODEC.sendMessage(connection, message);
+    }
+
+    void sendResult(long requestId, Object result) {
+        sendMessage(new ControllerMessage.Result(
+                requestId, MetadataCodec.encodeResult(result, connection.getFeatureLevel())));
+    }
+
+    boolean supportsLevel(int featureLevel) {
+        return hello.release().levels().containsLevel(featureLevel);
     }
 
     void sendFrame(byte[] frame) {

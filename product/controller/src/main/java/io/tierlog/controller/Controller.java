@@ -24,8 +24,10 @@ import io.tierlog.metadata.wire.NullComponents;
 import io.tierlog.objectstore.ObjectStore;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -105,7 +107,7 @@ public final class Controller {
                 .network()
                 .listen(config.listenAddress(), List.of(new Network.Service(loop, this::acceptConnection)));
         loop.execute(this::handleTick);
-        log.start(new MetadataStateMachine(loop, events));
+        log.start(new MetadataStateMachine(loop, environment.release().levels(), events));
     }
 
     /** Returns the latest committed image that this controller has applied. Thread-safe. */
@@ -207,7 +209,10 @@ public final class Controller {
 
     private ControllerMessage getStatus() {
         ControllerMessage announcement = activeController == null ? null : activeController.getAnnouncement();
-        return announcement == null ? new ControllerMessage.Standby(haltReason, log.findWaitReason()) : announcement;
+        return announcement == null
+                ? new ControllerMessage.Standby(
+                        haltReason, log.findWaitReason(), getImage().featureLevel())
+                : announcement;
     }
 
     private void broadcastStatus() {
@@ -215,14 +220,18 @@ public final class Controller {
     }
 
     private void broadcastMessage(ControllerMessage message) {
-        byte[] frame = ControllerMessage.CODEC.encodeMessage(message);
-        connections.forEach(connection -> connection.connection.send(Unpooled.wrappedBuffer(frame)));
+        Map<Integer, byte[]> framesByLevel = new HashMap<>();
+        for (BrokerConnection handler : connections) {
+            handler.connection.send(Unpooled.wrappedBuffer(framesByLevel.computeIfAbsent(
+                    handler.connection.getFeatureLevel(),
+                    level -> ControllerMessage.CODEC.encodeMessage(message, level))));
+        }
     }
 
     private ConnectionHandler acceptConnection(Connection connection) {
         BrokerConnection handler = new BrokerConnection(connection);
         connections.add(handler);
-        connection.send(ControllerMessage.CODEC.encodeFrame(getStatus()));
+        ControllerMessage.CODEC.sendMessage(connection, getStatus());
         return handler;
     }
 
@@ -252,7 +261,7 @@ public final class Controller {
                 restartLeadership("a snapshot replaced the state");
                 return;
             }
-            byte[] frame = history.appendDelta(delta);
+            byte[] frame = history.appendDelta(delta, newState.image().featureLevel());
             if (activeController != null) {
                 activeController.handleDelta(delta.entry(), frame);
             }
@@ -363,8 +372,9 @@ public final class Controller {
 
         private void refuseMessage(BrokerMessage message, String reason) {
             if (message instanceof BrokerMessage.Request request) {
-                connection.send(ControllerMessage.CODEC.encodeFrame(
-                        new ControllerMessage.Rejection(request.requestId(), Errors.INVALID_REQUEST.code(), reason)));
+                ControllerMessage.CODEC.sendMessage(
+                        connection,
+                        new ControllerMessage.Rejection(request.requestId(), Errors.INVALID_REQUEST.code(), reason));
             } else {
                 LOG.warn("Closing a connection to the controller port: {}", reason);
                 closeConnection();

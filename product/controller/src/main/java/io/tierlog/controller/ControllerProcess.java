@@ -1,5 +1,6 @@
 package io.tierlog.controller;
 
+import io.tierlog.common.Endpoint;
 import io.tierlog.common.config.ConfigException;
 import io.tierlog.common.config.NodeConfig;
 import io.tierlog.common.io.Futures;
@@ -10,6 +11,7 @@ import io.tierlog.controller.raft.RaftConfig;
 import io.tierlog.controller.raft.RatisConsensusLog;
 import io.tierlog.metadata.MetadataImage;
 import io.tierlog.metadata.access.AccessPolicy;
+import io.tierlog.metadata.wire.AdmissionCheck;
 import io.tierlog.objectformat.MetadataListing;
 import io.tierlog.objectstore.ObjectStore;
 import io.tierlog.objectstore.s3.S3ObjectStore;
@@ -21,6 +23,8 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
@@ -76,6 +80,13 @@ public final class ControllerProcess implements AutoCloseable {
             ClusterMetrics.registerMetrics(environment.metrics(), process.controller);
             process.log.setAuditRecorder(process.controller::recordAction);
             process.log.setClientCounter(process.controller::getClientCount);
+            SortedMap<Integer, Endpoint> otherControllers = new TreeMap<>(config.controllers());
+            otherControllers.remove(config.nodeId());
+            new AdmissionCheck(environment, http.getEventLoop(), otherControllers.values())
+                    .checkAdmission(
+                            config.role(),
+                            RatisConsensusLog.readFeatureLevel(environment.disk(), createRaftConfig(config)))
+                    .join();
             RatisConsensusLog.discardObsoleteRestore(
                     environment.disk(), createRaftConfig(config), process::hasGenerationStarted);
             process.controller.start();

@@ -46,7 +46,7 @@ record ControllerState(MetadataImage image, List<Leadership> leaderships, long w
 
     byte[] encodeSnapshot() {
         return FORMAT.encode(MetadataCodec.encodeValue(
-                new StoredState(MetadataCodec.encodeSnapshot(image), leaderships, wallClockMs)));
+                new StoredState(MetadataCodec.encodeSnapshot(image), leaderships, wallClockMs), image.featureLevel()));
     }
 
     long getIndex() {

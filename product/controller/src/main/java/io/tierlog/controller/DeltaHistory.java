@@ -19,8 +19,8 @@ final class DeltaHistory {
     }
 
     /** Appends a delta and returns its frame. */
-    byte[] appendDelta(ControllerMessage.Delta delta) {
-        byte[] frame = ControllerMessage.CODEC.encodeMessage(delta);
+    byte[] appendDelta(ControllerMessage.Delta delta, int featureLevel) {
+        byte[] frame = ControllerMessage.CODEC.encodeMessage(delta, featureLevel);
         framesByBaseIndex.put(delta.entry().baseIndex(), frame);
         lastIndex = delta.position().index();
         sizeBytes += frame.length;

@@ -1,5 +1,7 @@
 package io.tierlog.controller;
 
+import io.tierlog.common.format.FeatureLevels;
+import io.tierlog.common.format.NewerVersionException;
 import io.tierlog.common.io.EventLoop;
 import io.tierlog.controller.consensus.ConsensusLog;
 import io.tierlog.metadata.MetadataImage;
@@ -21,16 +23,18 @@ final class MetadataStateMachine implements ConsensusLog.StateMachine {
     }
 
     private final EventLoop loop;
+    private final FeatureLevels levels;
     private final Listener listener;
     private volatile ControllerState state = ControllerState.EMPTY;
 
-    MetadataStateMachine(EventLoop loop, Listener listener) {
+    MetadataStateMachine(EventLoop loop, FeatureLevels levels, Listener listener) {
+        this.levels = levels;
         this.loop = loop;
         this.listener = listener;
     }
 
     @Override
-    public boolean applyEntry(MetadataPosition position, byte[] encodedEntry) {
+    public boolean applyEntry(MetadataPosition position, byte[] encodedEntry) throws IOException {
         LogEntry entry = LogEntry.decodeEntry(encodedEntry);
         if (!state.acceptsEntry(position, entry)) {
             return false;
@@ -59,11 +63,20 @@ final class MetadataStateMachine implements ConsensusLog.StateMachine {
     }
 
     @Override
+    public int getFeatureLevel() {
+        return state.image().featureLevel();
+    }
+
+    @Override
     public void onLeadershipChanged(long term) {
         loop.execute(() -> listener.onLeadershipChanged(term));
     }
 
-    private void publishState(ControllerState newState, ControllerMessage.@Nullable Delta delta) {
+    private void publishState(ControllerState newState, ControllerMessage.@Nullable Delta delta)
+            throws NewerVersionException {
+        if (newState.image().featureLevel() > levels.maxLevel()) {
+            throw new NewerVersionException("The metadata log", newState.image().featureLevel(), levels.maxLevel());
+        }
         state = newState;
         loop.execute(() -> listener.onStateChanged(newState, delta));
     }

@@ -117,7 +117,8 @@ final class ProposalQueue {
         LogEntry entry = new LogEntry(
                 term, leadershipId, state.getIndex(), state.wallClockMs(), List.copyOf(builder.getRecords()));
         loop.handleCompletion(
-                log.appendEntry(MetadataCodec.encodeValue(entry)),
+                log.appendEntry(
+                        MetadataCodec.encodeValue(entry, builder.getImage().featureLevel())),
                 accepted -> {
                     if (accepted) {
                         commitActions.forEach(loop::runIfOpen);

@@ -84,10 +84,12 @@ final class SessionSynchronizer {
         List<byte[]> frames = new ArrayList<>();
         for (int start = 0; start < snapshot.length; start += chunkBytes) {
             int end = Math.min(snapshot.length, start + chunkBytes);
-            frames.add(ControllerMessage.CODEC.encodeMessage(new ControllerMessage.SnapshotChunk(
-                    Arrays.copyOfRange(snapshot, start, end),
-                    end == snapshot.length,
-                    state.leaderships().getLast().leadershipId())));
+            frames.add(ControllerMessage.CODEC.encodeMessage(
+                    new ControllerMessage.SnapshotChunk(
+                            Arrays.copyOfRange(snapshot, start, end),
+                            end == snapshot.length,
+                            state.leaderships().getLast().leadershipId()),
+                    state.image().featureLevel()));
         }
         return frames;
     }

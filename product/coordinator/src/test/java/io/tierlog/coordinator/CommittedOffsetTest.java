@@ -198,7 +198,7 @@ class CommittedOffsetTest {
     @Test
     void staysUnavailableWhenLogHasNewerVersion() {
         broker.await(broker.commitOffset("billing", 5));
-        byte[] entry = new BlobFormat("Consumer group entry", 0x544C4752, 4).encode(new byte[0]);
+        byte[] entry = new BlobFormat("Consumer group entry", 0x544C4752, 99).encode(new byte[0]);
         byte[] value =
                 ByteBuffer.allocate(1 + entry.length).put((byte) 3).put(entry).array();
         broker.batches.put(

@@ -34,6 +34,7 @@ final class ImageBuilder extends ImageComponents {
             }
             case MetadataRecord.BucketIdentified identified -> bucketId = identified.bucketId();
             case MetadataRecord.FeatureLevelRaised(int level) -> featureLevel = level;
+            case MetadataRecord.ReleasesChanged changed -> releases = changed.releases();
             case MetadataRecord.ClusterTimeAdvanced advanced ->
                 clusterTimeMs = Math.max(clusterTimeMs, advanced.clusterTimeMs());
             case MetadataRecord.ProducerIdsAllocated allocated -> nextProducerId = allocated.nextProducerId();

@@ -4,6 +4,7 @@ import io.tierlog.common.PartitionId;
 import io.tierlog.common.format.FeatureLevels;
 import io.tierlog.metadata.MetadataImage.UnpublishedGap;
 import io.tierlog.metadata.access.AccessControl;
+import java.util.List;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import org.pcollections.TreePMap;
@@ -16,6 +17,7 @@ public class ImageComponents {
     public UUID clusterId = new UUID(0, 0);
     public @Nullable UUID bucketId;
     public int featureLevel = FeatureLevels.FIRST_LEVEL;
+    public List<NodeRelease> releases = List.of();
     public int generation;
     public MetadataPosition position = MetadataPosition.NONE;
     public long clusterTimeMs;
@@ -41,6 +43,7 @@ public class ImageComponents {
         clusterId = image.clusterId();
         bucketId = image.bucketId();
         featureLevel = image.featureLevel();
+        releases = image.releases();
         generation = image.generation();
         position = image.position();
         clusterTimeMs = image.clusterTimeMs();
@@ -65,6 +68,7 @@ public class ImageComponents {
                 clusterId,
                 bucketId,
                 featureLevel,
+                releases,
                 generation,
                 position,
                 clusterTimeMs,

@@ -18,6 +18,7 @@ import org.pcollections.TreePMap;
  *
  * @param bucketId names the marker object that identifies the cluster's bucket; null until this generation has one
  * @param featureLevel the version of the formats that nodes may write; see {@link FeatureLevels}
+ * @param releases of the voters, the registered brokers and the running readers
  * @param generation increases with each restore from the bucket
  * @param clusterTimeMs the time by which retention measures age; it never decreases
  * @param retiredNames the former names of purged and renamed topics
@@ -32,6 +33,7 @@ public record MetadataImage(
         UUID clusterId,
         @Nullable UUID bucketId,
         int featureLevel,
+        List<NodeRelease> releases,
         int generation,
         MetadataPosition position,
         long clusterTimeMs,

@@ -26,6 +26,9 @@ public sealed interface MetadataRecord {
         }
     }
 
+    /** Replaces {@link MetadataImage#releases}. */
+    record ReleasesChanged(List<NodeRelease> releases) implements MetadataRecord {}
+
     record ClusterTimeAdvanced(long clusterTimeMs) implements MetadataRecord {}
 
     /** Sets {@link MetadataImage#bucketId}, after its marker object is in the bucket. */

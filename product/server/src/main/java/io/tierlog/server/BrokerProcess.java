@@ -5,6 +5,7 @@ import io.netty.util.internal.PlatformDependent;
 import io.tierlog.broker.Broker;
 import io.tierlog.broker.BrokerConfig;
 import io.tierlog.broker.LogService;
+import io.tierlog.broker.control.PositionFile;
 import io.tierlog.broker.group.OffsetsTopicAccess;
 import io.tierlog.common.config.NodeConfig;
 import io.tierlog.common.config.ProcessBudget;
@@ -13,6 +14,7 @@ import io.tierlog.coordinator.CoordinatorConfig;
 import io.tierlog.coordinator.GroupCoordinator;
 import io.tierlog.coordinator.transaction.TransactionConfig;
 import io.tierlog.metadata.access.AccessPolicy;
+import io.tierlog.metadata.wire.AdmissionCheck;
 import io.tierlog.objectstore.ObjectStore;
 import io.tierlog.objectstore.s3.S3ObjectStore;
 import io.tierlog.runtime.http.HttpServer;
@@ -86,6 +88,11 @@ public final class BrokerProcess implements AutoCloseable {
         DescriptionExchange descriptionExchange = new DescriptionExchange(environment.network(), http.getEventLoop());
         ForwardedRequests forwardedRequests = new ForwardedRequests(
                 environment.threads().createEventLoop("forwarded-requests"), environment.clock(), policy);
+        new AdmissionCheck(
+                        environment, http.getEventLoop(), config.controllers().values())
+                .checkAdmission(
+                        config.role(), PositionFile.readFeatureLevel(environment.disk(), config.dataDirectory()))
+                .join();
         Broker broker = Broker.start(
                 environment,
                 BrokerConfig.fromNodeConfig(config, budget),

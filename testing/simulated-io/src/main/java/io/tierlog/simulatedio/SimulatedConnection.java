@@ -4,12 +4,16 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.tierlog.common.Endpoint;
+import io.tierlog.common.format.FeatureLevels;
 import io.tierlog.common.io.Connection;
 import io.tierlog.common.io.ConnectionHandler;
+import io.tierlog.common.io.HandshakeFailure;
 import io.tierlog.common.io.Network;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalInt;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** One end of a simulated TCP connection. */
@@ -22,7 +26,9 @@ final class SimulatedConnection implements Connection {
     /** The frames that the peer has sent and the handler has not received. */
     private final ArrayDeque<byte[]> inboundFrames = new ArrayDeque<>();
 
-    private final List<byte[]> framesBeforeConnect = new ArrayList<>();
+    private final List<IntFunction<byte[]>> framesBeforeConnect = new ArrayList<>();
+    private @Nullable HandshakeFailure handshakeFailure;
+    private int featureLevel;
     private @Nullable ConnectionHandler handler;
     private @Nullable SimulatedConnection peer;
     /** The number of queued frames, plus the end of the stream, whose latency has passed. */
@@ -53,8 +59,7 @@ final class SimulatedConnection implements Connection {
     @Override
     public void send(ByteBuf frame) {
         loop.checkCurrentThread("Connection.send");
-        byte[] content = network.frameFilter.apply(listenerAddress, ByteBufUtil.getBytes(frame));
-        frame.release();
+        byte[] content = takeContent(frame);
         if (isClosed || isReset) {
             return;
         }
@@ -65,11 +70,34 @@ final class SimulatedConnection implements Connection {
                 peer.reset();
             }
         } else if (peer == null) {
-            framesBeforeConnect.add(content);
+            framesBeforeConnect.add(_ -> content);
         } else {
             network.countSentBytes(node, peer.node, content.length);
             peer.enqueueFrame(content);
         }
+    }
+
+    @Override
+    public void sendEncoded(IntFunction<ByteBuf> encoder) {
+        loop.checkCurrentThread("Connection.sendEncoded");
+        if (peer != null) {
+            send(encoder.apply(featureLevel));
+        } else {
+            framesBeforeConnect.add(level -> takeContent(encoder.apply(level)));
+        }
+    }
+
+    @Override
+    public int getFeatureLevel() {
+        if (peer == null) {
+            throw new IllegalStateException("The connection has not negotiated a feature level yet");
+        }
+        return featureLevel;
+    }
+
+    @Override
+    public @Nullable HandshakeFailure getHandshakeFailure() {
+        return handshakeFailure;
     }
 
     @Override
@@ -84,10 +112,23 @@ final class SimulatedConnection implements Connection {
         if (isClosed || isReset) {
             return;
         }
+        FeatureLevels peerLevels = ((SimulatedEventLoop) service.loop())
+                .process
+                .environment
+                .release()
+                .levels();
+        OptionalInt commonLevel = loop.process.environment.release().levels().negotiateLevel(peerLevels);
+        if (commonLevel.isEmpty()) {
+            handshakeFailure = new HandshakeFailure(peerLevels);
+            failAt(network.drawArrivalNanos());
+            return;
+        }
+        featureLevel = commonLevel.getAsInt();
         SimulatedConnection server =
                 new SimulatedConnection(network, (SimulatedEventLoop) service.loop(), listenerAddress, null);
         peer = server;
         server.peer = this;
+        server.featureLevel = featureLevel;
         server.lastArrivalNanos = network.drawArrivalNanos();
         network.simulation.scheduleAt(server.lastArrivalNanos, server.loop, () -> {
             if (!server.isClosed) {
@@ -95,7 +136,7 @@ final class SimulatedConnection implements Connection {
                 server.deliverFrames();
             }
         });
-        framesBeforeConnect.forEach(server::enqueueFrame);
+        framesBeforeConnect.forEach(encoder -> server.enqueueFrame(encoder.apply(featureLevel)));
         framesBeforeConnect.clear();
     }
 
@@ -146,6 +187,12 @@ final class SimulatedConnection implements Connection {
         if (node.index == startedNode.index && hasUnacknowledgedFrame) {
             closeAndNotifyPeer();
         }
+    }
+
+    private byte[] takeContent(ByteBuf frame) {
+        byte[] content = network.frameFilter.apply(listenerAddress, ByteBufUtil.getBytes(frame));
+        frame.release();
+        return content;
     }
 
     private void enqueueFrame(byte[] content) {

@@ -1,5 +1,6 @@
 package io.tierlog.simulatedio;
 
+import io.tierlog.common.format.Release;
 import io.tierlog.common.io.NodeEnvironment;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -30,6 +31,7 @@ public final class SimulatedNode {
 
     private long wallClockOffsetMillis;
     private boolean hasPower = true;
+    private Release release = Release.CURRENT;
     private @Nullable SimulatedProcess process;
 
     SimulatedNode(Simulation simulation, String name, int index, SplittableRandom random) {
@@ -50,6 +52,15 @@ public final class SimulatedNode {
         process = started;
         simulation.getNetwork().handleStart(this);
         return started.environment;
+    }
+
+    /** Installs the release of the processes that start later. */
+    public void setRelease(Release newRelease) {
+        release = newRelease;
+    }
+
+    public Release getRelease() {
+        return release;
     }
 
     /** Kills the process, if one runs. Its connections close, and unsynced writes stay in the page cache. */

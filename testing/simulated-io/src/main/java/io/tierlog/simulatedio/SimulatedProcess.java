@@ -35,7 +35,8 @@ final class SimulatedProcess implements Clock, Threads {
                 new ProcessNetwork(node.simulation.getNetwork(), this),
                 ALLOCATOR,
                 new Metrics(),
-                this::stopWithError);
+                this::stopWithError,
+                node.getRelease());
     }
 
     @Override

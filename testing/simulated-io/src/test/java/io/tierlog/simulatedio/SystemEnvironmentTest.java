@@ -2,10 +2,13 @@ package io.tierlog.simulatedio;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.netty.buffer.Unpooled;
 import io.tierlog.common.Endpoint;
 import io.tierlog.common.format.FeatureLevels;
+import io.tierlog.common.io.Connection;
 import io.tierlog.common.io.Disk;
 import io.tierlog.common.io.EventLoop;
+import io.tierlog.common.io.HandshakeFailure;
 import io.tierlog.common.io.Network;
 import io.tierlog.common.io.NodeEnvironment;
 import io.tierlog.common.io.Threads;
@@ -27,6 +30,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
@@ -37,6 +41,8 @@ import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.NullSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SystemEnvironmentTest extends EnvironmentContract {
     private static final Duration TIMEOUT = Duration.ofSeconds(60);
@@ -69,6 +75,7 @@ class SystemEnvironmentTest extends EnvironmentContract {
                 LockSupport.parkNanos(2_000_000);
             }
             DataInputStream input = new DataInputStream(socket.getInputStream());
+            assertThat(FeatureLevels.decode(input.readInt())).isEqualTo(FeatureLevels.SUPPORTED);
             assertThat(input.readNBytes(16)).isEqualTo(Arrays.copyOfRange(stream, 12, 28));
         }
     }
@@ -91,9 +98,72 @@ class SystemEnvironmentTest extends EnvironmentContract {
                 stream.putInt(length);
             }
             socket.getOutputStream().write(stream.array(), 0, stream.position());
-            assertThat(socket.getInputStream().read()).isEqualTo(-1);
+            byte[] ownLevels = ByteBuffer.allocate(4)
+                    .putInt(FeatureLevels.SUPPORTED.encode())
+                    .array();
+            assertThat(socket.getInputStream().readAllBytes()).isEqualTo(magic == MAGIC ? ownLevels : new byte[0]);
         }
         assertThat(fatalErrors).isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0x30004, 4", "0x40004, 4", "0x40005, 5", "0x50006, 5"})
+    void negotiatesTheHighestCommonLevelAtBothEnds(int peerLevels, int expectedLevel) throws Exception {
+        NodeEnvironment node = startNode();
+        EventLoop loop = node.threads().createEventLoop("test");
+        Endpoint address = allocateAddress();
+        CompletableFuture<Integer> acceptedLevel = new CompletableFuture<>();
+        node.network().listen(address, List.of(new Network.Service(loop, connection -> {
+            acceptedLevel.complete(connection.getFeatureLevel());
+            return new RecordingHandler();
+        })));
+        try (Socket socket = openSocket(address)) {
+            socket.getOutputStream()
+                    .write(ByteBuffer.allocate(12)
+                            .putInt(MAGIC)
+                            .putInt(peerLevels)
+                            .array());
+            assertThat(acceptedLevel.get()).isEqualTo(expectedLevel);
+        }
+
+        try (ServerSocket server = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+            loop.execute(() -> node.network()
+                    .connect(new Endpoint("127.0.0.1", server.getLocalPort()), 0, loop, new RecordingHandler())
+                    .sendEncoded(Unpooled::copyInt));
+            try (Socket socket = server.accept()) {
+                DataInputStream input = new DataInputStream(socket.getInputStream());
+                input.skipNBytes(12);
+                socket.getOutputStream()
+                        .write(ByteBuffer.allocate(4).putInt(peerLevels).array());
+                assertThat(List.of(input.readInt(), input.readInt())).containsExactly(Integer.BYTES, expectedLevel);
+            }
+        }
+    }
+
+    @ParameterizedTest
+    @NullSource
+    @ValueSource(ints = 0x630064)
+    void reportsWhyAHandshakeHasFailed(Integer peerLevels) throws Exception {
+        NodeEnvironment node = startNode();
+        EventLoop loop = node.threads().createEventLoop("test");
+        RecordingHandler client = new RecordingHandler();
+        try (ServerSocket server = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+            CompletableFuture<Connection> connection = CompletableFuture.supplyAsync(
+                    () -> node.network().connect(new Endpoint("127.0.0.1", server.getLocalPort()), 0, loop, client),
+                    loop);
+            try (Socket socket = server.accept()) {
+                socket.getInputStream().skipNBytes(12);
+                if (peerLevels != null) {
+                    socket.getOutputStream()
+                            .write(ByteBuffer.allocate(4).putInt(peerLevels).array());
+                }
+            }
+            waitUntil(() -> client.closureCount.get() > 0);
+            assertThat(connection
+                            .thenApplyAsync(Connection::getHandshakeFailure, loop)
+                            .get())
+                    .isEqualTo(new HandshakeFailure(peerLevels == null ? null : new FeatureLevels(99, 100)));
+        }
     }
 
     @Test

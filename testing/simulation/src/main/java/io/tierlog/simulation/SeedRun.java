@@ -12,6 +12,7 @@ import io.tierlog.simulation.fault.FaultInjector;
 import io.tierlog.simulation.fault.Incident;
 import io.tierlog.simulation.fault.Operator;
 import io.tierlog.simulation.fault.Outages;
+import io.tierlog.simulation.fault.RollingUpgrade;
 import io.tierlog.storage.LocalLog;
 import io.tierlog.storage.LocalSegment;
 import java.time.Duration;
@@ -99,6 +100,9 @@ public final class SeedRun {
         // Writes that wait for the store cannot fill the disks during its outage.
         boolean remoteAck = simulation.getSeed() % 4 != 0 && incident != Incident.FULL_DISKS;
         cluster.getControllers().setRemoteAckDefault(remoteAck);
+        if (simulation.getSeed() % 5 == 2) {
+            RollingUpgrade.installPreviousRelease(cluster);
+        }
         cluster.startAllNodes();
         cluster.waitUntilHealthy();
         Map<String, String> settings = new TreeMap<>();

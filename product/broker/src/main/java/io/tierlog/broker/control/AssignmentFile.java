@@ -112,7 +112,7 @@ final class AssignmentFile {
         loop.handleCompletion(
                 worker.submit(() -> {
                     AssignmentSnapshot snapshot = AssignmentSnapshot.fromImage(image);
-                    disk.replaceFile(path, FORMAT.encode(MetadataCodec.encodeValue(snapshot)));
+                    disk.replaceFile(path, FORMAT.encode(MetadataCodec.encodeValue(snapshot, image.featureLevel())));
                     return snapshot.findPartitions(brokerId);
                 }),
                 storedReplicas -> {

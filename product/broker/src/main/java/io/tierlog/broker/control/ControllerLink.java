@@ -1,6 +1,7 @@
 package io.tierlog.broker.control;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.tierlog.broker.control.ControllerStatus.State;
 import io.tierlog.common.Backoff;
@@ -101,9 +102,14 @@ final class ControllerLink implements ConnectionHandler {
         return address;
     }
 
+    /** Returns the cluster's level, for a link that {@link #selectActiveLink} has returned. */
+    int getFeatureLevel() {
+        return ((ControllerMessage.Active) Objects.requireNonNull(status)).featureLevel();
+    }
+
     private ControllerStatus describeController() {
 
-        if (status instanceof ControllerMessage.Standby(String haltReason, String waitReason)) {
+        if (status instanceof ControllerMessage.Standby(String haltReason, String waitReason, int _)) {
             return haltReason != null
                     ? new ControllerStatus(address, State.HALTED, haltReason, null)
                     : new ControllerStatus(
@@ -121,7 +127,7 @@ final class ControllerLink implements ConnectionHandler {
 
     void sendMessage(BrokerMessage message) {
         if (connection != null) {
-            connection.send(BrokerMessage.CODEC.encodeFrame(message));
+            BrokerMessage.CODEC.sendMessage(connection, message);
         }
     }
 
@@ -157,7 +163,7 @@ final class ControllerLink implements ConnectionHandler {
         }
         ControllerMessage message;
         try {
-            message = ControllerMessage.CODEC.decodeFrame(frame);
+            message = ControllerMessage.CODEC.decodeFrame(frame.duplicate());
         } catch (IOException e) {
             LOG.warn("Closing the connection to the controller at {}: {}", address, e.getMessage());
             resetConnection();
@@ -167,7 +173,7 @@ final class ControllerLink implements ConnectionHandler {
             listener.onSessionMessage(this, message);
         } else {
             status = message;
-            statusFrame = ControllerMessage.CODEC.encodeFrame(message);
+            statusFrame = Unpooled.wrappedBuffer(ByteBufUtil.getBytes(frame));
             listener.onStatusChanged(this);
         }
     }

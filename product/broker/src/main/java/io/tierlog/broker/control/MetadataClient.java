@@ -2,6 +2,7 @@ package io.tierlog.broker.control;
 
 import io.tierlog.common.PartitionId;
 import io.tierlog.common.RequestException;
+import io.tierlog.common.format.FeatureLevels;
 import io.tierlog.common.io.EventLoop;
 import io.tierlog.common.io.NodeEnvironment;
 import io.tierlog.common.io.Threads;
@@ -256,12 +257,19 @@ public final class MetadataClient implements ControllerClient {
                     ++sessionNumber,
                     follower.getHighestApplied(),
                     follower.getImage() != null,
-                    environment.clock().getWallClockMillis()));
+                    environment.clock().getWallClockMillis(),
+                    environment.release()));
         }
     }
 
     private boolean isAcceptable(ControllerLink link, ControllerMessage.Active active) {
         AppliedPosition applied = follower.getHighestApplied();
+        FeatureLevels levels = environment.release().levels();
+        if (!levels.containsLevel(active.featureLevel())
+                && (applied == null || applied.clusterId().equals(active.clusterId()))) {
+            stopBroker(levels.describeMismatch(active.featureLevel()));
+            return false;
+        }
         if (applied == null) {
             return true;
         }
@@ -336,7 +344,10 @@ public final class MetadataClient implements ControllerClient {
         };
         if (brokerEpoch == NO_BROKER_EPOCH) {
             stage = Stage.STORING_IDENTITY;
-            positionFile.writePosition(Objects.requireNonNull(follower.getHighestApplied()), completeSession);
+            positionFile.writePosition(
+                    Objects.requireNonNull(follower.getHighestApplied()),
+                    Objects.requireNonNull(follower.getImage()).featureLevel(),
+                    completeSession);
         } else {
             completeSession.run();
         }
@@ -350,7 +361,7 @@ public final class MetadataClient implements ControllerClient {
             return;
         }
         if (hasDecisions) {
-            positionFile.updatePosition(Objects.requireNonNull(follower.getHighestApplied()));
+            positionFile.updatePosition(Objects.requireNonNull(follower.getHighestApplied()), image.featureLevel());
         }
         brokerEpoch = registration.brokerEpoch();
         List<TopicChange> changes = follower.takeChanges();

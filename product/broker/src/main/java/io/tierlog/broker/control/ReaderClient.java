@@ -2,6 +2,7 @@ package io.tierlog.broker.control;
 
 import io.tierlog.common.Endpoint;
 import io.tierlog.common.RequestException;
+import io.tierlog.common.format.FeatureLevels;
 import io.tierlog.common.io.EventLoop;
 import io.tierlog.common.io.Futures;
 import io.tierlog.common.io.NodeEnvironment;
@@ -179,6 +180,13 @@ public final class ReaderClient implements ControllerClient {
                 (_, active) -> applied == null
                         || (applied.clusterId().equals(active.clusterId())
                                 && active.generation() >= applied.generation()));
+        FeatureLevels levels = environment.release().levels();
+        if (bestLink != null && !levels.containsLevel(bestLink.getFeatureLevel())) {
+            environment
+                    .fatalErrorHandler()
+                    .accept(new IllegalStateException(levels.describeMismatch(bestLink.getFeatureLevel())));
+            return;
+        }
         if (Objects.equals(bestLink, sessionLink)) {
             return;
         }
@@ -194,7 +202,8 @@ public final class ReaderClient implements ControllerClient {
                     ++sessionNumber,
                     applied,
                     applied != null,
-                    environment.clock().getWallClockMillis())));
+                    environment.clock().getWallClockMillis(),
+                    environment.release())));
         }
     }
 

@@ -139,13 +139,18 @@ final class RequestTable {
             try {
                 link.sendMessage(
                         new BrokerMessage.Request(next.getKey(), next.getValue().request(), clock.getMonotonicNanos()));
-            } catch (UncheckedIOException e) {
+            } catch (UncheckedIOException | RequestException e) {
+                // A RequestException names a feature that the controller lacks.
                 window.sentRequests.remove(next.getKey());
                 next.getValue().timer().cancel();
                 next.getValue()
                         .result()
-                        .completeExceptionally(new RequestException(
-                                Errors.INVALID_REQUEST, "The request cannot be encoded: " + e.getCause()));
+                        .completeExceptionally(
+                                e instanceof RequestException
+                                        ? e
+                                        : new RequestException(
+                                                Errors.INVALID_REQUEST,
+                                                "The request cannot be encoded: " + e.getCause()));
             }
         }
     }

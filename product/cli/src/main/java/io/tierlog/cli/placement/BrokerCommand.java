@@ -19,9 +19,10 @@ import picocli.CommandLine.Option;
 
 @Command(
         name = "broker",
-        description = "List, drain, replace and unregister brokers.",
+        description = "List, drain, replace and unregister brokers, and check whether one can stop.",
         subcommands = {
             BrokerCommand.ListBrokers.class,
+            CheckStopCommand.class,
             BrokerCommand.Drain.class,
             BrokerCommand.Undrain.class,
             BrokerCommand.Replace.class,

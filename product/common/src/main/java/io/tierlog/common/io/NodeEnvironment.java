@@ -2,6 +2,7 @@ package io.tierlog.common.io;
 
 import io.netty.buffer.ByteBufAllocator;
 import io.tierlog.common.Metrics;
+import io.tierlog.common.format.Release;
 import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
@@ -21,7 +22,8 @@ public record NodeEnvironment(
         Network network,
         ByteBufAllocator allocator,
         Metrics metrics,
-        Consumer<Throwable> fatalErrorHandler) {
+        Consumer<Throwable> fatalErrorHandler,
+        Release release) {
 
     /** Returns a random identifier. */
     public UUID generateId() {

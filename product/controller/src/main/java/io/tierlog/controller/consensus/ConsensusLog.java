@@ -1,7 +1,9 @@
 package io.tierlog.controller.consensus;
 
 import io.tierlog.metadata.MetadataPosition;
+import io.tierlog.metadata.NodeRelease;
 import java.io.IOException;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -36,6 +38,9 @@ public interface ConsensusLog {
          */
         String getLineage();
 
+        /** Returns the feature level of the state. Called on any thread. */
+        int getFeatureLevel();
+
         /**
          * Reports the term in which this controller leads, after every entry of earlier terms has been applied, or {@link
          * #NOT_LEADER}. A leader may already have been replaced. Called on any thread, in order.
@@ -57,6 +62,9 @@ public interface ConsensusLog {
      * controller is not the leader, nothing changes. {@link StateMachine#onLeadershipChanged} reports a success.
      */
     void requestLeadershipTransfer();
+
+    /** Asks each voter for its release, which is null if it does not answer. The future completes within seconds. */
+    CompletableFuture<List<NodeRelease>> fetchReleases();
 
     /** Returns why this controller neither leads nor follows a leader, or null. It does not block. */
     default @Nullable String findWaitReason() {

@@ -179,6 +179,9 @@ final class MemberSupervisor {
             }
             while (!stopRequested) {
                 RatisMember voter = Objects.requireNonNull(member);
+                directory.recordFeatureLevel(
+                        voter.getIdentity(),
+                        Objects.requireNonNull(stateMachine).getFeatureLevel());
                 voter.replaceDamagedSnapshot();
                 placement.checkLeadership(voter);
                 Thread.sleep(config.electionTimeout());

@@ -2,11 +2,15 @@ package io.tierlog.controller.raft;
 
 import io.netty.buffer.ByteBuf;
 import io.tierlog.common.Endpoint;
+import io.tierlog.common.config.NodeConfig;
+import io.tierlog.common.format.Release;
 import io.tierlog.common.io.Connection;
 import io.tierlog.common.io.ConnectionHandler;
 import io.tierlog.common.io.EventLoop;
+import io.tierlog.common.io.HandshakeFailure;
 import io.tierlog.common.io.NodeEnvironment;
 import io.tierlog.common.io.Timer;
+import io.tierlog.metadata.NodeRelease;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.time.Duration;
@@ -73,6 +77,15 @@ final class PeerClient {
         return reports;
     }
 
+    /** Completes with a null release if the voter does not answer at {@code address}. */
+    CompletableFuture<NodeRelease> fetchRelease(int nodeId, Endpoint address) {
+        return startCall(address, new PeerMessage.GetRelease(), reportTimeout)
+                .thenApply(reply -> new NodeRelease(
+                        NodeConfig.Role.CONTROLLER,
+                        nodeId,
+                        reply instanceof PeerMessage.ReleaseReply(Release release) ? release : null));
+    }
+
     private CompletableFuture<PeerMessage> startCall(Endpoint address, PeerMessage request, Duration timeout) {
         CompletableFuture<PeerMessage> reply = new CompletableFuture<>();
         loop.execute(
@@ -128,7 +141,7 @@ final class PeerClient {
             Timer timer =
                     loop.schedule(timeout, () -> closeConnection("no reply within " + timeout.toMillis() + " ms"));
             pendingCalls.put(callId, new PendingCall(reply, timer));
-            connection.send(new PeerEnvelope(callId, request).encodeFrame());
+            connection.sendEncoded(new PeerEnvelope(callId, request)::encodeFrame);
         }
 
         @Override
@@ -147,7 +160,11 @@ final class PeerClient {
 
         @Override
         public void onClosed() {
-            closeConnection("the connection was refused or closed");
+            HandshakeFailure failure = connection.getHandshakeFailure();
+            closeConnection(
+                    failure == null
+                            ? "the connection was refused or closed"
+                            : failure.describeFailure(environment.release().levels()));
         }
 
         private void closeConnection(String reason) {

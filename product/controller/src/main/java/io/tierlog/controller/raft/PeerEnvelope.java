@@ -17,7 +17,7 @@ record PeerEnvelope(long callId, PeerMessage message) {
         return new PeerEnvelope(frame.readLong(), CODEC.decodeFrame(frame));
     }
 
-    ByteBuf encodeFrame() {
-        return Unpooled.wrappedBuffer(Unpooled.copyLong(callId), CODEC.encodeFrame(message));
+    ByteBuf encodeFrame(int featureLevel) {
+        return Unpooled.wrappedBuffer(Unpooled.copyLong(callId), CODEC.encodeFrame(message, featureLevel));
     }
 }

@@ -1,6 +1,7 @@
 package io.tierlog.controller.raft;
 
 import io.tierlog.common.Endpoint;
+import io.tierlog.common.format.Release;
 
 /** The requests and replies on the Raft port. The names of the records are part of the wire format. */
 sealed interface PeerMessage {
@@ -25,6 +26,11 @@ sealed interface PeerMessage {
     record FenceTerms(long term) implements PeerMessage {}
 
     record Report(MemberReport report) implements PeerMessage {}
+
+    /** Answered by {@link ReleaseReply}. */
+    record GetRelease() implements PeerMessage {}
+
+    record ReleaseReply(Release release) implements PeerMessage {}
 
     /** Answered by {@link ClientCount}. */
     record GetClientCount() implements PeerMessage {}

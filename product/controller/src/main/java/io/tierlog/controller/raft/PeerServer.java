@@ -101,7 +101,7 @@ final class PeerServer implements AutoCloseable {
         public void onClosed() {}
 
         private void sendReply(PeerEnvelope request, PeerMessage reply) {
-            connection.send(new PeerEnvelope(request.callId(), reply).encodeFrame());
+            connection.sendEncoded(new PeerEnvelope(request.callId(), reply)::encodeFrame);
         }
     }
 }

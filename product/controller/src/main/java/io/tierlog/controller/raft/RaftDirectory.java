@@ -3,6 +3,7 @@ package io.tierlog.controller.raft;
 import io.tierlog.common.Endpoint;
 import io.tierlog.common.format.BlobFormat;
 import io.tierlog.common.format.CorruptDataException;
+import io.tierlog.common.format.FeatureLevels;
 import io.tierlog.common.io.Disk;
 import io.tierlog.metadata.codec.MetadataCodec;
 import java.io.ByteArrayInputStream;
@@ -13,6 +14,7 @@ import java.nio.file.Path;
 import java.nio.file.SimpleFileVisitor;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.Properties;
 import java.util.SortedMap;
 import org.apache.ratis.util.FileUtils;
@@ -35,6 +37,11 @@ final class RaftDirectory {
     private final Path dataDirectory;
     private final Path quorumDirectory;
     private final Path identityPath;
+
+    /** The level at which the identity is encoded. */
+    private int featureLevel = FeatureLevels.SUPPORTED.minLevel();
+
+    private int recordedLevel;
 
     RaftDirectory(Disk disk, Path dataDirectory) {
         this.disk = disk;
@@ -151,6 +158,31 @@ final class RaftDirectory {
     }
 
     void writeIdentity(Identity identity) throws IOException {
-        disk.replaceFile(identityPath, IDENTITY_FORMAT.encode(MetadataCodec.encodeValue(identity)));
+        disk.replaceFile(identityPath, IDENTITY_FORMAT.encode(MetadataCodec.encodeValue(identity, featureLevel)));
+    }
+
+    OptionalInt readFeatureLevel() throws IOException {
+        try {
+            return disk.exists(identityPath)
+                    ? OptionalInt.of(MetadataCodec.readFeatureLevel(
+                            IDENTITY_FORMAT
+                                    .decode(disk.readFile(identityPath), identityPath)
+                                    .payload(),
+                            identityPath))
+                    : OptionalInt.empty();
+        } catch (CorruptDataException _) {
+            return OptionalInt.empty();
+        }
+    }
+
+    /** Encodes {@code identity} again if the cluster's level has risen, so that an earlier release stops before it opens the log. */
+    void recordFeatureLevel(Identity identity, int clusterLevel) throws IOException {
+        if (clusterLevel > recordedLevel && clusterLevel >= featureLevel) {
+            featureLevel = clusterLevel;
+            if (readFeatureLevel().orElse(0) < clusterLevel) {
+                writeIdentity(identity);
+            }
+            recordedLevel = clusterLevel;
+        }
     }
 }

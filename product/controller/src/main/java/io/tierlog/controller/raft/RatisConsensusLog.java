@@ -1,17 +1,21 @@
 package io.tierlog.controller.raft;
 
 import io.tierlog.common.Endpoint;
+import io.tierlog.common.config.NodeConfig;
 import io.tierlog.common.io.Disk;
 import io.tierlog.common.io.EventLoop;
 import io.tierlog.common.io.NodeEnvironment;
 import io.tierlog.controller.consensus.ConsensusLog;
 import io.tierlog.controller.consensus.ConsensusLog.StateMachine;
+import io.tierlog.metadata.NodeRelease;
 import io.tierlog.metadata.access.AuditAction;
 import io.tierlog.metadata.access.Requester;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Comparator;
+import java.util.List;
 import java.util.Objects;
+import java.util.OptionalInt;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -39,6 +43,11 @@ public final class RatisConsensusLog implements ConsensusLog, AutoCloseable {
     private final EventLoop loop;
 
     private final PeerServer server;
+    private final PeerClient client;
+
+    /** A timeout closes a connection, which must not be one that carries a snapshot. */
+    private final PeerClient monitoringClient;
+
     private final MembershipChanger membershipChanger;
     private final MemberSupervisor supervisor;
     private volatile @Nullable StateMachine stateMachine;
@@ -53,12 +62,11 @@ public final class RatisConsensusLog implements ConsensusLog, AutoCloseable {
         this.config = config;
 
         this.loop = environment.threads().createEventLoop("raft");
-        PeerClient client = new PeerClient(environment, loop, REPORT_TIMEOUT);
+        this.client = new PeerClient(environment, loop, REPORT_TIMEOUT);
+        this.monitoringClient = new PeerClient(environment, loop, REPORT_TIMEOUT);
         this.server = new PeerServer(loop, this::handleRequest);
         this.membershipChanger = new MembershipChanger(config, client);
-        // A timeout closes a connection, which must not be one that carries a snapshot.
-        LeaderPlacement placement =
-                new LeaderPlacement(new PeerClient(environment, loop, REPORT_TIMEOUT), () -> clientCounter.getAsInt());
+        LeaderPlacement placement = new LeaderPlacement(monitoringClient, () -> clientCounter.getAsInt());
         this.supervisor = new MemberSupervisor(environment, config, client, placement, this::publishLeadership);
     }
 
@@ -83,6 +91,11 @@ public final class RatisConsensusLog implements ConsensusLog, AutoCloseable {
         }
     }
 
+    /** Returns the cluster's level when the directory was last used, unless it is new or damaged. Throws for a newer level. */
+    public static OptionalInt readFeatureLevel(Disk disk, RaftConfig config) throws IOException {
+        return new RaftDirectory(disk, config.dataDirectory()).readFeatureLevel();
+    }
+
     /** Throws if the directory would be refused by a format. */
     public static void requireUnusedDirectory(Disk disk, RaftConfig config) throws IOException {
         new RaftDirectory(disk, config.dataDirectory()).requireUnused();
@@ -103,6 +116,27 @@ public final class RatisConsensusLog implements ConsensusLog, AutoCloseable {
         return currentMember == null
                 ? CompletableFuture.failedFuture(new IOException("This controller is not a member of the quorum"))
                 : currentMember.appendEntry(entry);
+    }
+
+    @Override
+    public CompletableFuture<List<NodeRelease>> fetchReleases() {
+        // A report takes locks of Ratis, for which the caller's event loop must not wait.
+        return CompletableFuture.supplyAsync(
+                () -> {
+                    SortedMap<Integer, CompletableFuture<NodeRelease>> calls = new TreeMap<>();
+                    for (QuorumMember voter : createReport().getVoters()) {
+                        calls.computeIfAbsent(
+                                voter.getNodeId(),
+                                nodeId -> nodeId == config.nodeId()
+                                        ? CompletableFuture.completedFuture(new NodeRelease(
+                                                NodeConfig.Role.CONTROLLER, nodeId, environment.release()))
+                                        : monitoringClient.fetchRelease(
+                                                nodeId,
+                                                client.resolveAddress(voter).raftAddress()));
+                    }
+                    return calls.values().stream().map(CompletableFuture::join).toList();
+                },
+                Thread::startVirtualThread);
     }
 
     @Override
@@ -184,6 +218,9 @@ public final class RatisConsensusLog implements ConsensusLog, AutoCloseable {
     private PeerMessage handleRequest(PeerMessage request, String callerHost) throws IOException {
         if (request instanceof PeerMessage.GetReport) {
             return new PeerMessage.Report(createReport());
+        }
+        if (request instanceof PeerMessage.GetRelease) {
+            return new PeerMessage.ReleaseReply(environment.release());
         }
         if (request instanceof PeerMessage.GetClientCount) {
             return new PeerMessage.ClientCount(

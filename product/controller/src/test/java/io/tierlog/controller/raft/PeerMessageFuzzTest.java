@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.tierlog.common.Endpoint;
+import io.tierlog.common.format.FeatureLevels;
 import io.tierlog.simulatedio.FuzzRunner;
 import io.tierlog.simulatedio.Mutations;
 import java.io.IOException;
@@ -28,9 +29,9 @@ class PeerMessageFuzzTest {
         AtomicLong decodedCount = new AtomicLong();
         FuzzRunner.runSeeds(20_000, seed -> {
             RandomGenerator random = new SplittableRandom(seed);
-            byte[] frame = ByteBufUtil.getBytes(
-                    new PeerEnvelope(seed, MESSAGES.get(random.nextInt(MESSAGES.size()))).encodeFrame());
-            int blobIndex = Long.BYTES + 2 + frame[Long.BYTES + 1];
+            byte[] frame = ByteBufUtil.getBytes(new PeerEnvelope(seed, MESSAGES.get(random.nextInt(MESSAGES.size())))
+                    .encodeFrame(FeatureLevels.SUPPORTED.maxLevel()));
+            int blobIndex = Long.BYTES + 1 + frame[Long.BYTES];
             byte[] mutated = random.nextInt(8) == 0
                     ? Mutations.mutateBytes(frame, random)
                     : Mutations.mutateBlob(frame, blobIndex, random);

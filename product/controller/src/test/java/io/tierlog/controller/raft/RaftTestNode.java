@@ -1,5 +1,6 @@
 package io.tierlog.controller.raft;
 
+import io.tierlog.common.format.FeatureLevels;
 import io.tierlog.common.io.Disk;
 import io.tierlog.common.io.NodeEnvironment;
 import io.tierlog.controller.consensus.ConsensusLog;
@@ -101,7 +102,8 @@ final class RaftTestNode implements ConsensusLog.StateMachine {
                         environment.network(),
                         environment.allocator(),
                         environment.metrics(),
-                        environment.fatalErrorHandler()),
+                        environment.fatalErrorHandler(),
+                        environment.release()),
                 config);
         log.setClientCounter(() -> clientCount);
         log.start(this);
@@ -203,6 +205,11 @@ final class RaftTestNode implements ConsensusLog.StateMachine {
         if (snapshot != null) {
             entries.addAll(new String(snapshot, StandardCharsets.UTF_8).lines().toList());
         }
+    }
+
+    @Override
+    public int getFeatureLevel() {
+        return FeatureLevels.SUPPORTED.minLevel();
     }
 
     @Override

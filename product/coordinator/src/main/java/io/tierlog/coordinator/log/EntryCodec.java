@@ -1,15 +1,13 @@
 package io.tierlog.coordinator.log;
 
-import com.fasterxml.jackson.databind.DeserializationFeature;
-import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.jsontype.NamedType;
 import com.fasterxml.jackson.dataformat.smile.databind.SmileMapper;
 import io.tierlog.common.format.BlobFormat;
 import io.tierlog.common.format.CorruptDataException;
+import io.tierlog.metadata.codec.SmileFormat;
 import io.tierlog.metadata.codec.StoredNames;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -20,13 +18,13 @@ import org.apache.kafka.common.utils.Utils;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The format of the offsets topic. An entry is a list of records that take effect together: Smile (binary JSON) in a
- * versioned {@link BlobFormat} envelope. It is split into fragments, each a batch with one Kafka record, whose value is a
+ * The format of the offsets topic. An entry is a list of records that take effect together: a
+ * {@link SmileFormat}. It is split into fragments, each a batch with one Kafka record, whose value is a
  * flags byte followed by the fragment.
  */
 final class EntryCodec {
-    private static final BlobFormat FORMAT = new BlobFormat("Consumer group entry", 0x544C4752, 3);
-    private static final ObjectMapper MAPPER = createMapper();
+    private static final SmileFormat FORMAT =
+            new SmileFormat("Consumer group entry", 0x544C4752, EntryCodec::createBuilder);
     private static final int FIRST_FRAGMENT = 1;
     private static final int LAST_FRAGMENT = 2;
 
@@ -35,13 +33,9 @@ final class EntryCodec {
     private EntryCodec() {}
 
     /** Returns the record batches of one entry, in append order. */
-    static List<ByteBuffer> encodeEntry(List<GroupRecord> records, int maxFragmentBytes, long timestampMs) {
-        byte[] entry;
-        try {
-            entry = FORMAT.encode(MAPPER.writeValueAsBytes(new Entry(records)));
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
+    static List<ByteBuffer> encodeEntry(
+            List<GroupRecord> records, int maxFragmentBytes, long timestampMs, int featureLevel) {
+        byte[] entry = FORMAT.encodeValue(new Entry(records), featureLevel);
         List<ByteBuffer> batches = new ArrayList<>();
         for (int start = 0; start < entry.length; start += maxFragmentBytes) {
             int length = Math.min(maxFragmentBytes, entry.length - start);
@@ -55,16 +49,14 @@ final class EntryCodec {
         return batches;
     }
 
-    private static ObjectMapper createMapper() {
-        SmileMapper.Builder builder = SmileMapper.builder()
-                .annotationIntrospector(new StoredNames())
-                .enable(DeserializationFeature.FAIL_ON_NULL_FOR_PRIMITIVES);
+    private static SmileMapper.Builder createBuilder() {
+        SmileMapper.Builder builder = SmileMapper.builder();
         for (Class<?> kind : GroupRecord.class.getPermittedSubclasses()) {
             for (Class<?> subtype : kind.getPermittedSubclasses()) {
                 builder.registerSubtypes(new NamedType(subtype, StoredNames.getTypeName(subtype)));
             }
         }
-        return builder.build();
+        return builder;
     }
 
     /** Joins fragments. It drops an entry whose start a checkpoint has deleted, or whose end a failed leader never wrote. */
@@ -89,8 +81,8 @@ final class EntryCodec {
                 return List.of();
             }
             partialEntry = null;
-            Entry decoded =
-                    MAPPER.readValue(FORMAT.decode(entry.toByteArray(), source).payload(), Entry.class);
+            BlobFormat.Blob blob = FORMAT.decodeEnvelope(entry.toByteArray(), source);
+            Entry decoded = FORMAT.getMapper(blob.version()).readValue(blob.payload(), Entry.class);
             if (decoded == null
                     || decoded.records() == null
                     || decoded.records().contains(null)) {

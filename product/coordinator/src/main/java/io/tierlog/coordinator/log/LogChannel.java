@@ -61,6 +61,10 @@ public final class LogChannel {
         return leadership.partitionId();
     }
 
+    int getFeatureLevel() {
+        return imageSupplier.get().featureLevel();
+    }
+
     RemoteLog getRemoteLog() {
         return Objects.requireNonNull(imageSupplier.get().getPartition(leadership.partitionId()))
                 .remoteLog();

@@ -66,7 +66,7 @@ public final class LogWriter {
 
     /** Runs {@code callback} when every batch of an earlier writer of this epoch is committed, by appending an empty entry. */
     public void commitEarlierAppends(Runnable callback) {
-        appendFragments(encodeEntry(List.of()).iterator(), callback);
+        appendFragments(encodeEntry(List.of(), channel.getFeatureLevel()).iterator(), callback);
     }
 
     public boolean hasUncommittedRecords() {
@@ -92,6 +92,7 @@ public final class LogWriter {
             return;
         }
         List<GroupRecord> records = pendingRecords;
+        int featureLevel = channel.getFeatureLevel();
         List<Runnable> callbacks = pendingCallbacks;
         inFlightCallbacks = callbacks;
         pendingRecords = new ArrayList<>();
@@ -103,10 +104,10 @@ public final class LogWriter {
             flushRecords();
         };
         if (records.stream().mapToInt(LogWriter::countValues).sum() <= MAX_INLINE_VALUE_COUNT) {
-            appendFragments(encodeEntry(records).iterator(), onCommitted);
+            appendFragments(encodeEntry(records, featureLevel).iterator(), onCommitted);
         } else {
             channel.awaitResult(
-                    encoder.submit(() -> encodeEntry(records)),
+                    encoder.submit(() -> encodeEntry(records, featureLevel)),
                     batches -> appendFragments(batches.iterator(), onCommitted));
         }
     }
@@ -126,8 +127,8 @@ public final class LogWriter {
         };
     }
 
-    private List<ByteBuffer> encodeEntry(List<GroupRecord> records) {
-        return EntryCodec.encodeEntry(records, maxFragmentBytes, Math.max(clock.getWallClockMillis(), 0));
+    private List<ByteBuffer> encodeEntry(List<GroupRecord> records, int featureLevel) {
+        return EntryCodec.encodeEntry(records, maxFragmentBytes, Math.max(clock.getWallClockMillis(), 0), featureLevel);
     }
 
     private void appendFragments(Iterator<ByteBuffer> batches, Runnable onCommitted) {

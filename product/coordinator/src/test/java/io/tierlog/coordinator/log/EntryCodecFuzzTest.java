@@ -3,6 +3,7 @@ package io.tierlog.coordinator.log;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tierlog.common.PartitionId;
+import io.tierlog.common.format.FeatureLevels;
 import io.tierlog.coordinator.participant.FirstWrite;
 import io.tierlog.coordinator.participant.Outcome;
 import io.tierlog.coordinator.participant.ProducerIdentity;
@@ -81,7 +82,11 @@ class EntryCodecFuzzTest {
         AtomicLong decodedCount = new AtomicLong();
         FuzzRunner.runSeeds(20_000, seed -> {
             RandomGenerator random = new SplittableRandom(seed);
-            ByteBuffer batch = EntryCodec.encodeEntry(List.of(RECORDS.get(random.nextInt(RECORDS.size()))), 1 << 20, 0)
+            ByteBuffer batch = EntryCodec.encodeEntry(
+                            List.of(RECORDS.get(random.nextInt(RECORDS.size()))),
+                            1 << 20,
+                            0,
+                            FeatureLevels.SUPPORTED.maxLevel())
                     .getFirst();
             byte[] fragment = Utils.toArray(MemoryRecords.readableRecords(batch)
                     .records()

@@ -13,13 +13,13 @@ import com.fasterxml.jackson.databind.util.StdConverter;
 import com.fasterxml.jackson.dataformat.smile.SmileGenerator;
 import com.fasterxml.jackson.dataformat.smile.databind.SmileMapper;
 import io.tierlog.common.format.BlobFormat;
+import io.tierlog.common.format.FeatureLevels;
 import io.tierlog.metadata.MetadataImage;
 import io.tierlog.metadata.MetadataRecord;
 import io.tierlog.metadata.PendingDeletion;
 import io.tierlog.metadata.TopicConfig;
 import io.tierlog.metadata.rpc.ControllerRequest;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.lang.reflect.ParameterizedType;
 import java.util.List;
 import java.util.SortedMap;
@@ -27,19 +27,18 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Serializes metadata as Smile (binary JSON) in a versioned, checksummed {@link BlobFormat} envelope. {@link StoredNames}
+ * Serializes metadata in a {@link SmileFormat}. {@link StoredNames}
  * has the rules by which records may change. Only the listed subtypes can be decoded.
  * Every decoder throws {@link IllegalArgumentException} for damaged input or a newer version. Thread-safe.
  */
 public final class MetadataCodec {
-    private static final BlobFormat FORMAT = new BlobFormat("Metadata", 0x544C4D44, 3);
-    private static final ObjectMapper MAPPER = createMapper();
+    private static final SmileFormat FORMAT = new SmileFormat("Metadata", 0x544C4D44, MetadataCodec::createBuilder);
 
     /** Before this version, the total size of the topic settings had no limit. */
     private static final int FIRST_BOUNDED_SETTINGS_VERSION = 3;
 
     private static final ObjectMapper UNBOUNDED_SETTINGS_MAPPER =
-            createMapper().addMixIn(TopicConfig.class, UnboundedSettings.class);
+            FORMAT.getMapper(FeatureLevels.FIRST_LEVEL).copy().addMixIn(TopicConfig.class, UnboundedSettings.class);
 
     private interface UnboundedSettings {
         @JsonDeserialize(converter = SettingsConverter.class)
@@ -82,7 +81,7 @@ public final class MetadataCodec {
     private MetadataCodec() {}
 
     public static byte[] encodeSnapshot(MetadataImage image) {
-        return encodeValue(Snapshot.fromImage(image));
+        return encodeValue(Snapshot.fromImage(image), image.featureLevel());
     }
 
     public static MetadataImage decodeSnapshot(byte[] bytes) {
@@ -104,27 +103,35 @@ public final class MetadataCodec {
     }
 
     /** Encodes the result of any {@link ControllerRequest}. */
-    public static byte[] encodeResult(Object result) {
-        return encodeValue(new Result(result));
+    public static byte[] encodeResult(Object result, int featureLevel) {
+        return encodeValue(new Result(result), featureLevel);
     }
 
     public static Object decodeResult(byte[] bytes) {
         return decodeValue(bytes, Result.class).value();
     }
 
-    /** Encodes a record, whose components may be metadata records and requests. Throws {@link UncheckedIOException} for an invalid string. */
+    /** Encodes a record that does not depend on the feature level, so that every release of the cluster can read it. */
     public static byte[] encodeValue(Object value) {
-        try {
-            return FORMAT.encode(MAPPER.writeValueAsBytes(value));
-        } catch (IOException e) {
-            throw new UncheckedIOException("Cannot encode " + value.getClass(), e);
-        }
+        return encodeValue(value, FeatureLevels.SUPPORTED.minLevel());
+    }
+
+    /** Encodes a record, whose components may be metadata records and requests; see {@link SmileFormat#encodeValue}. */
+    public static byte[] encodeValue(Object value, int featureLevel) {
+        return FORMAT.encodeValue(value, featureLevel);
+    }
+
+    /** Returns the feature level at which {@code bytes} were encoded. */
+    public static int readFeatureLevel(byte[] bytes, Object source) throws IOException {
+        return FORMAT.decodeEnvelope(bytes, source).version();
     }
 
     public static <T> T decodeValue(byte[] bytes, Class<T> type) {
         try {
-            BlobFormat.Blob blob = FORMAT.decode(bytes, type.getSimpleName());
-            ObjectMapper mapper = blob.version() < FIRST_BOUNDED_SETTINGS_VERSION ? UNBOUNDED_SETTINGS_MAPPER : MAPPER;
+            BlobFormat.Blob blob = FORMAT.decodeEnvelope(bytes, type.getSimpleName());
+            ObjectMapper mapper = blob.version() < FIRST_BOUNDED_SETTINGS_VERSION
+                    ? UNBOUNDED_SETTINGS_MAPPER
+                    : FORMAT.getMapper(blob.version());
             try (JsonParser parser = new CompleteValueParser(mapper.createParser(blob.payload()))) {
                 T value = mapper.readValue(parser, type);
                 if (value == null) {
@@ -138,24 +145,19 @@ public final class MetadataCodec {
         }
     }
 
-    private static ObjectMapper createMapper() {
+    private static SmileMapper.Builder createBuilder() {
         SmileMapper.Builder builder = SmileMapper.builder()
                 .enable(SmileGenerator.Feature.CHECK_SHARED_STRING_VALUES)
                 .disable(SmileGenerator.Feature.ENCODE_BINARY_AS_7BIT)
-                .annotationIntrospector(new StoredNames())
                 .disable(SerializationFeature.FAIL_ON_EMPTY_BEANS)
-                // A field that must not be ignored is written only at a feature level that every node supports.
-                .disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
-                .enable(
-                        DeserializationFeature.FAIL_ON_NULL_FOR_PRIMITIVES,
-                        DeserializationFeature.FAIL_ON_TRAILING_TOKENS);
+                .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS);
         for (Class<?> sealedType :
                 List.of(MetadataRecord.class, ControllerRequest.class, PendingDeletion.Target.class)) {
             builder.addMixIn(sealedType, NamedSubtypes.class);
             registerSubtypes(builder, sealedType);
         }
         listResultTypes().forEach(type -> builder.registerSubtypes(new NamedType(type, StoredNames.getTypeName(type))));
-        return builder.build();
+        return builder;
     }
 
     /** Returns the result types that the requests declare. */

@@ -13,6 +13,7 @@ import io.tierlog.metadata.MetadataPosition;
 import io.tierlog.metadata.MetadataRecord.CommittedLogEntry;
 import io.tierlog.metadata.MetadataRecord.QuotasChanged;
 import io.tierlog.metadata.MetadataRecord.ScramCredentialChanged;
+import io.tierlog.metadata.NodeRelease;
 import io.tierlog.metadata.PendingDeletion;
 import io.tierlog.metadata.RestoreState;
 import io.tierlog.metadata.RetiredName;
@@ -33,6 +34,7 @@ record Snapshot(
         UUID clusterId,
         @AddedField @Nullable UUID bucketId,
         @AddedField int featureLevel,
+        @AddedField List<NodeRelease> releases,
         int generation,
         MetadataPosition position,
         long clusterTimeMs,
@@ -64,6 +66,7 @@ record Snapshot(
                 image.clusterId(),
                 image.bucketId(),
                 image.featureLevel(),
+                image.releases(),
                 image.generation(),
                 image.position(),
                 image.clusterTimeMs(),
@@ -104,6 +107,7 @@ record Snapshot(
                 clusterId,
                 bucketId,
                 Math.max(featureLevel, FeatureLevels.FIRST_LEVEL),
+                releases,
                 generation,
                 position,
                 clusterTimeMs,

@@ -9,11 +9,13 @@ import com.fasterxml.jackson.databind.introspect.AnnotatedMethod;
 import com.fasterxml.jackson.databind.introspect.AnnotatedParameter;
 import com.fasterxml.jackson.databind.introspect.JacksonAnnotationIntrospector;
 import io.tierlog.common.format.AddedField;
+import io.tierlog.common.format.RequiresFeature;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Maps records to their stored form. Only components are stored, and each is required unless it is an {@link AddedField}.
+ * Maps records to their stored form. Only components are stored, and each is required unless it is an {@link AddedField}
+ * or has {@link RequiresFeature}.
  * A stored name is that of {@code @JsonTypeName} or {@code @JsonProperty}, and otherwise the Java name. {@code
  * StoredNamesTest} has the list of the released names, and fails if a change would make one unreadable.
  */
@@ -29,20 +31,22 @@ public final class StoredNames extends JacksonAnnotationIntrospector {
     public boolean hasIgnoreMarker(AnnotatedMember member) {
         Class<?> type = member.getDeclaringClass();
         return member instanceof AnnotatedMethod
-                && type.isRecord()
-                && Arrays.stream(type.getRecordComponents())
-                        .noneMatch(component -> component.getName().equals(member.getName()));
+                && (type.isInterface()
+                        || (type.isRecord()
+                                && Arrays.stream(type.getRecordComponents())
+                                        .noneMatch(
+                                                component -> component.getName().equals(member.getName()))));
     }
 
     @Override
     public Boolean hasRequiredMarker(AnnotatedMember member) {
-        return !member.hasAnnotation(AddedField.class);
+        return !isOptional(member);
     }
 
     @Override
     public JsonSetter.Value findSetterInfo(Annotated annotated) {
         return annotated instanceof AnnotatedParameter parameter
-                        && parameter.hasAnnotation(AddedField.class)
+                        && isOptional(parameter)
                         && !parameter
                                 .getDeclaringClass()
                                 .getRecordComponents()[parameter.getIndex()]
@@ -50,5 +54,9 @@ public final class StoredNames extends JacksonAnnotationIntrospector {
                                 .isAnnotationPresent(Nullable.class)
                 ? JsonSetter.Value.forValueNulls(Nulls.AS_EMPTY)
                 : JsonSetter.Value.empty();
+    }
+
+    private static boolean isOptional(Annotated member) {
+        return member.hasAnnotation(AddedField.class) || member.hasAnnotation(RequiresFeature.class);
     }
 }

@@ -111,6 +111,8 @@ final class ChangeDescriber {
                 addDiscard(operation, discard.partitionId(), ((ControllerRequest.DiscardedTail) result).ranges());
             case ControllerRequest.SetBrokerDrained drain -> addBrokerChange(operation, drain.brokerId());
             case ControllerRequest.UnregisterBroker removal -> addBrokerChange(operation, removal.brokerId());
+            case ControllerRequest.FinalizeUpgrade _ ->
+                addChange(operation, "cluster", image -> "featureLevel=" + image.featureLevel());
             case ControllerRequest.EnableDeletion _ ->
                 addChange(
                         operation,

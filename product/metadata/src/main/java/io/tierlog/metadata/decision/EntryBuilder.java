@@ -2,7 +2,6 @@ package io.tierlog.metadata.decision;
 
 import io.tierlog.common.PartitionId;
 import io.tierlog.common.RequestException;
-import io.tierlog.common.format.FeatureLevels;
 import io.tierlog.metadata.AssignmentSnapshot;
 import io.tierlog.metadata.BrokerRegistration;
 import io.tierlog.metadata.DeletionQueue;
@@ -45,6 +44,7 @@ public final class EntryBuilder {
     private final AuditDecisions audit;
     private final AccessDecisions access;
     private final TailDecisions tail;
+    private final UpgradeDecisions upgrades;
 
     public EntryBuilder(MetadataImage image, DecisionInputs inputs) {
         entry = new PendingEntry(image, inputs);
@@ -62,10 +62,15 @@ public final class EntryBuilder {
         topics = new TopicDecisions(entry, deletions);
         access = new AccessDecisions(entry);
         tail = new TailDecisions(entry);
+        upgrades = new UpgradeDecisions(entry);
     }
 
     public TailDecisions getTailDecisions() {
         return tail;
+    }
+
+    public UpgradeDecisions getUpgradeDecisions() {
+        return upgrades;
     }
 
     /** Returns a live view of the records so far. */
@@ -97,10 +102,6 @@ public final class EntryBuilder {
     public void formatCluster(UUID clusterId, long clusterTimeMs) {
         if (!getImage().isFormatted()) {
             entry.addRecord(new MetadataRecord.ClusterFormatted(clusterId, clusterTimeMs));
-        }
-        // The node handshake admits only peers that support minLevel, so no further agreement is needed for it.
-        if (getImage().featureLevel() < FeatureLevels.SUPPORTED.minLevel()) {
-            entry.addRecord(new MetadataRecord.FeatureLevelRaised(FeatureLevels.SUPPORTED.minLevel()));
         }
     }
 
@@ -252,6 +253,12 @@ public final class EntryBuilder {
         switch (request) {
             case ControllerRequest.Attributed<?> attributed -> {
                 return audit.decideRequest(attributed, this::decideRequest);
+            }
+            case ControllerRequest.DescribeUpgrade _ -> {
+                return upgrades.describeUpgrade();
+            }
+            case ControllerRequest.FinalizeUpgrade _ -> {
+                return upgrades.finalizeUpgrade();
             }
             case ControllerRequest.RecordActions actions -> audit.recordActions(actions.actions());
             case ControllerRequest.CreateTopic create -> {

@@ -14,6 +14,8 @@ public sealed interface ChangedResource {
     /** A later change of the partition's topic supersedes the request too. */
     record Partition(PartitionId partitionId) implements ChangedResource {}
 
+    record FeatureLevel() implements ChangedResource {}
+
     record Hold(String name) implements ChangedResource {}
 
     record Broker(int brokerId) implements ChangedResource {}

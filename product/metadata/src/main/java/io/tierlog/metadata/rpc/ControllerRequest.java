@@ -356,6 +356,12 @@ public sealed interface ControllerRequest<R> {
     /** Removes a broker's registration. Idempotent; rejected unless the broker is fenced and has no replica. */
     record UnregisterBroker(int brokerId) implements ControllerRequest<Done> {}
 
+    /** Changes nothing but the registered releases, which the controller refreshes first. */
+    record DescribeUpgrade() implements ControllerRequest<UpgradeStatus> {}
+
+    /** Raises the cluster to {@link UpgradeStatus#nextFeatureLevel}, if there is one. Rejected unless every node supports it. */
+    record FinalizeUpgrade() implements ControllerRequest<UpgradeStatus> {}
+
     /** Allows object deletion, which is off after a restore. */
     record EnableDeletion() implements ControllerRequest<Done> {}
 

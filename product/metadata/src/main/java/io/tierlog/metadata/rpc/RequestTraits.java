@@ -24,11 +24,13 @@ import io.tierlog.metadata.rpc.ControllerRequest.CreateTopic;
 import io.tierlog.metadata.rpc.ControllerRequest.DeleteHold;
 import io.tierlog.metadata.rpc.ControllerRequest.DeleteTopic;
 import io.tierlog.metadata.rpc.ControllerRequest.DescribeCopies;
+import io.tierlog.metadata.rpc.ControllerRequest.DescribeUpgrade;
 import io.tierlog.metadata.rpc.ControllerRequest.DiscardObject;
 import io.tierlog.metadata.rpc.ControllerRequest.DiscardTail;
 import io.tierlog.metadata.rpc.ControllerRequest.ElectPreferredLeader;
 import io.tierlog.metadata.rpc.ControllerRequest.EnableDeletion;
 import io.tierlog.metadata.rpc.ControllerRequest.ExpireSegments;
+import io.tierlog.metadata.rpc.ControllerRequest.FinalizeUpgrade;
 import io.tierlog.metadata.rpc.ControllerRequest.PurgeTopic;
 import io.tierlog.metadata.rpc.ControllerRequest.ReadBarrier;
 import io.tierlog.metadata.rpc.ControllerRequest.ReassignPartition;
@@ -63,6 +65,7 @@ import org.jspecify.annotations.Nullable;
  * @param surveyedPartition the partition whose copies are searched, on the brokers and in the bucket, before the decision
  * @param awaitsSnapshot whether the decision waits until the snapshots in the bucket have every change that a restore needs
  * @param queuesDeletions whether the request is refused while object deletion is off and its queue is full
+ * @param refreshesReleases whether the releases of the controllers and the readers are queried before the decision
  */
 public record RequestTraits(
         ProposalPriority priority,
@@ -70,7 +73,8 @@ public record RequestTraits(
         List<ChangedResource> resources,
         @Nullable PartitionId surveyedPartition,
         boolean awaitsSnapshot,
-        boolean queuesDeletions) {
+        boolean queuesDeletions,
+        boolean refreshesReleases) {
 
     /** What the reply waits for, after the commit of the request's entry. */
     public enum ReplyBarrier {
@@ -93,7 +97,7 @@ public record RequestTraits(
     private static final RequestTraits TIERING = new RequestTraits(ProposalPriority.TIERING);
 
     private RequestTraits(ProposalPriority priority) {
-        this(priority, ReplyBarrier.NONE, List.of(), null, false, false);
+        this(priority, ReplyBarrier.NONE, List.of(), null, false, false, false);
     }
 
     public static RequestTraits fromRequest(ControllerRequest<?> request) {
@@ -154,6 +158,11 @@ public record RequestTraits(
             case DiscardTail discard ->
                 declareChange(discard.validateOnly(), new ChangedResource.Partition(discard.partitionId()));
 
+            case DescribeUpgrade _ -> ADMINISTRATION.withReleaseRefresh();
+            case FinalizeUpgrade _ ->
+                declareChange(new ChangedResource.FeatureLevel())
+                        .withReleaseRefresh()
+                        .withBarrier(ReplyBarrier.APPLIED);
             case SetBrokerDrained drain -> declareChange(new ChangedResource.Broker(drain.brokerId()));
             case UnregisterBroker removal -> declareChange(new ChangedResource.Broker(removal.brokerId()));
 
@@ -178,27 +187,43 @@ public record RequestTraits(
     }
 
     private RequestTraits withPriority(ProposalPriority newPriority) {
-        return new RequestTraits(newPriority, barrier, resources, surveyedPartition, awaitsSnapshot, queuesDeletions);
+        return new RequestTraits(
+                newPriority, barrier, resources, surveyedPartition, awaitsSnapshot, queuesDeletions, refreshesReleases);
     }
 
     private RequestTraits withBarrier(ReplyBarrier newBarrier) {
-        return new RequestTraits(priority, newBarrier, resources, surveyedPartition, awaitsSnapshot, queuesDeletions);
+        return new RequestTraits(
+                priority, newBarrier, resources, surveyedPartition, awaitsSnapshot, queuesDeletions, refreshesReleases);
     }
 
     private RequestTraits withResources(ChangedResource... newResources) {
         return new RequestTraits(
-                priority, barrier, List.of(newResources), surveyedPartition, awaitsSnapshot, queuesDeletions);
+                priority,
+                barrier,
+                List.of(newResources),
+                surveyedPartition,
+                awaitsSnapshot,
+                queuesDeletions,
+                refreshesReleases);
     }
 
     private RequestTraits withSurvey(PartitionId partitionId) {
-        return new RequestTraits(priority, barrier, resources, partitionId, awaitsSnapshot, queuesDeletions);
+        return new RequestTraits(
+                priority, barrier, resources, partitionId, awaitsSnapshot, queuesDeletions, refreshesReleases);
     }
 
     private RequestTraits withSnapshotWait() {
-        return new RequestTraits(priority, barrier, resources, surveyedPartition, true, queuesDeletions);
+        return new RequestTraits(
+                priority, barrier, resources, surveyedPartition, true, queuesDeletions, refreshesReleases);
+    }
+
+    private RequestTraits withReleaseRefresh() {
+        return new RequestTraits(
+                priority, barrier, resources, surveyedPartition, awaitsSnapshot, queuesDeletions, true);
     }
 
     private RequestTraits withQueuedDeletions() {
-        return new RequestTraits(priority, barrier, resources, surveyedPartition, awaitsSnapshot, true);
+        return new RequestTraits(
+                priority, barrier, resources, surveyedPartition, awaitsSnapshot, true, refreshesReleases);
     }
 }

@@ -1,5 +1,6 @@
 package io.tierlog.metadata.wire;
 
+import io.tierlog.common.format.Release;
 import io.tierlog.metadata.AssignmentSnapshot;
 import io.tierlog.metadata.rpc.BrokerStart;
 import io.tierlog.metadata.rpc.ControllerRequest;
@@ -27,7 +28,8 @@ public sealed interface BrokerMessage {
             long sessionNumber,
             @Nullable AppliedPosition highestApplied,
             boolean hasImage,
-            long wallClockMs)
+            long wallClockMs,
+            Release release)
             implements BrokerMessage {}
 
     /** Renews the session. With {@code stopping}, the broker requests its removal from leadership and ISR membership. */

@@ -16,10 +16,12 @@ public sealed interface ControllerMessage {
             UUID clusterId,
             int generation,
             long term,
+            int featureLevel,
             @Nullable String bucketFailure) implements ControllerMessage {}
 
     /** The status of any other controller; {@code haltReason} is set if it refuses to become active, and {@code waitReason} if it is in no quorum. */
-    record Standby(@Nullable String haltReason, @Nullable String waitReason) implements ControllerMessage {}
+    record Standby(@Nullable String haltReason, @Nullable String waitReason, int featureLevel)
+            implements ControllerMessage {}
 
     /** Sent periodically by every controller, for monitoring only; {@code cluster} is null unless it is the active one. */
     record ClockReading(long wallClockMs, @Nullable ClusterClocks cluster) implements ControllerMessage {}

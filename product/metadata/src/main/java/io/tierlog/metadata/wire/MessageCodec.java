@@ -4,8 +4,8 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.tierlog.common.format.CorruptDataException;
-import io.tierlog.common.format.FeatureLevels;
 import io.tierlog.common.format.NewerVersionException;
+import io.tierlog.common.io.Connection;
 import io.tierlog.metadata.codec.MetadataCodec;
 import io.tierlog.metadata.codec.StoredNames;
 import java.io.IOException;
@@ -15,13 +15,10 @@ import java.util.HashMap;
 import java.util.Map;
 
 /**
- * Frames the records of one sealed interface: the protocol version, the length and the characters of the record's
- * name, and the record in the format of {@link MetadataCodec}. Thread-safe.
+ * Frames the records of one sealed interface: the length and the characters of the record's name, and the record in the
+ * format of {@link MetadataCodec}, whose version is the feature level. Thread-safe.
  */
 public final class MessageCodec<T> {
-    private static final int PROTOCOL_VERSION = FeatureLevels.SUPPORTED.minLevel();
-    private static final int HEADER_BYTES = 2;
-
     private final Class<T> messageType;
     private final Map<String, Class<? extends T>> typesByName = new HashMap<>();
 
@@ -32,33 +29,30 @@ public final class MessageCodec<T> {
         }
     }
 
-    public byte[] encodeMessage(T message) {
+    public byte[] encodeMessage(T message, int featureLevel) {
         byte[] name = StoredNames.getTypeName(message.getClass()).getBytes(StandardCharsets.US_ASCII);
-        byte[] value = MetadataCodec.encodeValue(message);
-        return ByteBuffer.allocate(HEADER_BYTES + name.length + value.length)
-                .put((byte) PROTOCOL_VERSION)
+        byte[] value = MetadataCodec.encodeValue(message, featureLevel);
+        return ByteBuffer.allocate(Byte.BYTES + name.length + value.length)
                 .put((byte) name.length)
                 .put(name)
                 .put(value)
                 .array();
     }
 
-    public ByteBuf encodeFrame(T message) {
-        return Unpooled.wrappedBuffer(encodeMessage(message));
+    public ByteBuf encodeFrame(T message, int featureLevel) {
+        return Unpooled.wrappedBuffer(encodeMessage(message, featureLevel));
+    }
+
+    /** Sends {@code message} at the level of {@code connection}. */
+    public void sendMessage(Connection connection, T message) {
+        connection.sendEncoded(featureLevel -> encodeFrame(message, featureLevel));
     }
 
     /** Decodes the readable bytes of {@code frame}; throws for damaged input and for a newer version. */
     public T decodeFrame(ByteBuf frame) throws IOException {
         String description = messageType.getSimpleName();
-        if (frame.readableBytes() < HEADER_BYTES) {
-            throw new CorruptDataException("%s has only %d bytes".formatted(description, frame.readableBytes()));
-        }
-        int version = frame.readUnsignedByte();
-        if (version > FeatureLevels.SUPPORTED.maxLevel()) {
-            throw new NewerVersionException(description, version, FeatureLevels.SUPPORTED.maxLevel());
-        }
-        if (version < PROTOCOL_VERSION) {
-            throw new CorruptDataException(description + " has the unsupported version=" + version);
+        if (!frame.isReadable()) {
+            throw new CorruptDataException(description + " is empty");
         }
         int nameLength = frame.readUnsignedByte();
         Class<? extends T> type = nameLength > frame.readableBytes()
@@ -71,7 +65,9 @@ public final class MessageCodec<T> {
         try {
             return MetadataCodec.decodeValue(ByteBufUtil.getBytes(frame), type);
         } catch (IllegalArgumentException e) {
-            throw new CorruptDataException(description + " is damaged: " + e.getMessage());
+            throw e.getCause() instanceof NewerVersionException newer
+                    ? newer
+                    : new CorruptDataException(description + " is damaged: " + e.getMessage());
         }
     }
 }

@@ -30,7 +30,7 @@ class MetadataCodecTest {
 
     @Test
     void refusesANewerVersion() {
-        byte[] newer = new BlobFormat("Metadata", ByteBuffer.wrap(entry).getInt(), 4).encode(new byte[0]);
+        byte[] newer = new BlobFormat("Metadata", ByteBuffer.wrap(entry).getInt(), 99).encode(new byte[0]);
         assertThatIllegalArgumentException()
                 .isThrownBy(() -> LogEntry.decodeEntry(newer))
                 .withCauseInstanceOf(NewerVersionException.class);

@@ -7,6 +7,8 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import io.tierlog.common.format.AddedField;
 import io.tierlog.common.format.BlobFormat;
+import io.tierlog.common.format.FeatureLevels;
+import io.tierlog.common.format.RequiresFeature;
 import io.tierlog.metadata.wire.AppliedPosition;
 import io.tierlog.metadata.wire.LogEntry;
 import java.io.IOException;
@@ -86,17 +88,23 @@ class StoredNamesTest {
     }
 
     @Test
-    void ignoresTheFieldsOfALaterRelease() {
+    void ignoresUnknownFieldsOnlyBeforeLevel4() throws IOException {
         Extended value = new Extended(7, 1, true, List.of("a"), new TreeMap<>(Map.of(1, 2L)), new UUID(3, 4), 5L);
         byte[] encoded = MetadataCodec.encodeValue(value);
-        assertThat(MetadataCodec.decodeValue(encoded, Original.class)).isEqualTo(new Original(7));
+        BlobFormat format = new BlobFormat("Metadata", 0x544C4D44, FeatureLevels.SUPPORTED.minLevel());
+        byte[] encodedAtLevel3 =
+                format.withVersion(3).encode(format.decode(encoded, "value").payload());
+        assertThat(MetadataCodec.decodeValue(encodedAtLevel3, Original.class)).isEqualTo(new Original(7));
+        assertThatIllegalArgumentException()
+                .isThrownBy(() -> MetadataCodec.decodeValue(encoded, Original.class))
+                .withMessageContaining("size");
         assertThat(MetadataCodec.decodeValue(encoded, Extended.class)).isEqualTo(value);
     }
 
     @Test
     @Timeout(value = 30, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
     void finishesDecodingWithAnEndMarkerAtAnyIndex() throws IOException {
-        BlobFormat format = new BlobFormat("Metadata", 0x544C4D44, 3);
+        BlobFormat format = new BlobFormat("Metadata", 0x544C4D44, FeatureLevels.SUPPORTED.minLevel());
         Extended value = new Extended(7, 1, true, List.of("a"), new TreeMap<>(Map.of(1, 2L)), null, 5L);
         byte[] payload = format.decode(MetadataCodec.encodeValue(new Nested(value, List.of(value))), "value")
                 .payload();
@@ -133,7 +141,10 @@ class StoredNamesTest {
                     JsonProperty property = component.getAccessor().getAnnotation(JsonProperty.class);
                     names.put(
                             prefix + (property == null ? component.getName() : property.value()),
-                            component.isAnnotationPresent(AddedField.class) ? Kind.ADDED_FIELD : Kind.REQUIRED_FIELD);
+                            component.isAnnotationPresent(AddedField.class)
+                                            || component.isAnnotationPresent(RequiresFeature.class)
+                                    ? Kind.ADDED_FIELD
+                                    : Kind.REQUIRED_FIELD);
                     collectNames(component.getGenericType(), names);
                 }
             } else if (storedType.isEnum()) {

@@ -96,7 +96,7 @@ final class TestCluster {
         assertThat(MetadataCodec.decodeRequest(MetadataCodec.encodeRequest(request)))
                 .isEqualTo(request);
         R result = commitDecision(entry -> entry.decideRequest(request));
-        assertThat(MetadataCodec.decodeResult(MetadataCodec.encodeResult(result)))
+        assertThat(MetadataCodec.decodeResult(MetadataCodec.encodeResult(result, image.featureLevel())))
                 .isEqualTo(result);
         return result;
     }

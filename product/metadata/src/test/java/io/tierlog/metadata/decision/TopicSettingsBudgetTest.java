@@ -4,6 +4,7 @@ import static io.tierlog.metadata.decision.TestCluster.assertRefused;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tierlog.common.format.BlobFormat;
+import io.tierlog.common.format.FeatureLevels;
 import io.tierlog.metadata.MetadataImage;
 import io.tierlog.metadata.codec.MetadataCodec;
 import io.tierlog.metadata.rpc.ControllerRequest;
@@ -53,7 +54,8 @@ class TopicSettingsBudgetTest {
                         "cleanup.policy",
                         "compact,".repeat(4000) + "delete"));
         byte[] snapshot = MetadataCodec.encodeSnapshot(cluster.image);
-        BlobFormat format = new BlobFormat("Metadata", ByteBuffer.wrap(snapshot).getInt(), 3);
+        BlobFormat format =
+                new BlobFormat("Metadata", ByteBuffer.wrap(snapshot).getInt(), FeatureLevels.SUPPORTED.maxLevel());
         byte[] oldSnapshot =
                 format.withVersion(2).encode(format.decode(snapshot, "snapshot").payload());
 

@@ -3,7 +3,10 @@ package io.tierlog.metadata.wire;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.tierlog.common.format.BlobFormat;
+import io.tierlog.common.format.FeatureLevels;
 import io.tierlog.common.format.NewerVersionException;
 import io.tierlog.metadata.rpc.ControllerRequest;
 import java.io.IOException;
@@ -15,7 +18,7 @@ class MessageCodecTest {
     private static final BrokerMessage MESSAGE =
             new BrokerMessage.Request(7, new ControllerRequest.DeleteTopic(new UUID(1, 2)), 9);
 
-    private final byte[] frame = BrokerMessage.CODEC.encodeMessage(MESSAGE);
+    private final byte[] frame = BrokerMessage.CODEC.encodeMessage(MESSAGE, FeatureLevels.SUPPORTED.minLevel());
 
     @Test
     void decodesWhatItEncodes() throws IOException {
@@ -37,8 +40,9 @@ class MessageCodecTest {
 
     @Test
     void namesNewerVersion() {
-        frame[0] = 99;
-        assertThatThrownBy(() -> BrokerMessage.CODEC.decodeFrame(Unpooled.wrappedBuffer(frame)))
+        byte[] newer = new BlobFormat("Metadata", 0x544C4D44, 99).encode(new byte[0]);
+        ByteBuf newerFrame = Unpooled.wrappedBuffer(Arrays.copyOf(frame, 1 + frame[0]), newer);
+        assertThatThrownBy(() -> BrokerMessage.CODEC.decodeFrame(newerFrame))
                 .isInstanceOf(NewerVersionException.class)
                 .hasMessageContaining("version=99");
     }

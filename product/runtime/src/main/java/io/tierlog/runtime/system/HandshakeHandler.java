@@ -7,16 +7,18 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.tierlog.common.config.ClusterSecret;
 import io.tierlog.common.format.FeatureLevels;
+import io.tierlog.common.io.HandshakeFailure;
 import io.tierlog.common.io.Network;
 import io.tierlog.runtime.security.NodeSecurity;
 import java.util.List;
+import java.util.OptionalInt;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Reads the handshake of an accepted channel (magic, supported feature levels and service index, each a 32-bit big-endian
- * integer), authenticates the peer, and only then moves the channel to the event loop of that service.
+ * integer), answers with the own levels, authenticates the peer, and only then moves the channel to the event loop of that service.
  */
 final class HandshakeHandler extends ChannelInboundHandlerAdapter {
 
@@ -30,6 +32,7 @@ final class HandshakeHandler extends ChannelInboundHandlerAdapter {
     private final PendingChannels pendingChannels;
     private @Nullable PeerAuthenticator authenticator;
     private boolean isComplete;
+    private int featureLevel;
 
     HandshakeHandler(
             Channel channel, List<Network.Service> services, NodeSecurity security, PendingChannels pendingChannels) {
@@ -72,14 +75,16 @@ final class HandshakeHandler extends ChannelInboundHandlerAdapter {
         PeerMode mode = PeerMode.selectMode(security);
         if (magic != mode.magic) {
             refuseChannel(channel, mode.describeMismatch(magic));
-        } else if (!peerLevels.overlaps(FeatureLevels.SUPPORTED)) {
-            refuseChannel(
-                    channel,
-                    "the peer supports the feature levels %s, but this release supports %s; see docs/upgrading.md"
-                            .formatted(peerLevels, FeatureLevels.SUPPORTED));
+            return;
+        }
+        channel.writeAndFlush(channel.alloc().ioBuffer(Integer.BYTES).writeInt(FeatureLevels.SUPPORTED.encode()));
+        OptionalInt commonLevel = FeatureLevels.SUPPORTED.negotiateLevel(peerLevels);
+        if (commonLevel.isEmpty()) {
+            refuseChannel(channel, new HandshakeFailure(peerLevels).describeFailure(FeatureLevels.SUPPORTED));
         } else if (serviceIndex < 0 || serviceIndex >= services.size()) {
             refuseChannel(channel, "serviceIndex=%d, but serviceCount=%d".formatted(serviceIndex, services.size()));
         } else {
+            featureLevel = commonLevel.getAsInt();
             // The task runs after the current read loop, which must deliver nothing to the next handler.
             channel.eventLoop().execute(() -> authenticatePeer(channel, serviceIndex));
         }
@@ -144,7 +149,7 @@ final class HandshakeHandler extends ChannelInboundHandlerAdapter {
             authenticator.sendServerProof(channel);
         }
         TcpConnection connection = new TcpConnection((NettyEventLoop) service.loop(), receiveAllocator);
-        connection.attachChannel(channel);
+        connection.attachChannel(channel, featureLevel);
         connection.setHandler(service.acceptor().apply(connection));
         channel.config().setAutoRead(true);
     }

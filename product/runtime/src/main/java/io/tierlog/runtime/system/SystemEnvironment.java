@@ -5,6 +5,7 @@ import io.netty.util.ResourceLeakDetector;
 import io.tierlog.common.Metrics;
 import io.tierlog.common.config.ConfigException;
 import io.tierlog.common.config.NodeConfig;
+import io.tierlog.common.format.Release;
 import io.tierlog.common.io.Clock;
 import io.tierlog.common.io.NodeEnvironment;
 import io.tierlog.runtime.security.NodeSecurity;
@@ -51,7 +52,8 @@ public final class SystemEnvironment implements AutoCloseable {
                 new TcpNetwork(threads, allocator, security, maxPendingChannels),
                 allocator,
                 metrics,
-                fatalErrorHandler);
+                fatalErrorHandler,
+                Release.CURRENT);
     }
 
     /** Creates an environment in which a fatal error is logged and halts the JVM with exit code 1. */

@@ -7,11 +7,13 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.handler.ssl.SslHandler;
 import io.tierlog.common.io.Connection;
 import io.tierlog.common.io.ConnectionHandler;
+import io.tierlog.common.io.HandshakeFailure;
 import io.tierlog.common.io.Network;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntFunction;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -28,7 +30,13 @@ final class TcpConnection extends ChannelInboundHandlerAdapter implements Connec
 
     private final NettyEventLoop loop;
     private final ReceiveBufferAllocator receiveAllocator;
+    private final List<IntFunction<ByteBuf>> encodersBeforeConnect = new ArrayList<>();
+
+    /** The frames that {@link #encodersBeforeConnect} hold, which {@link #close} releases. */
     private final List<ByteBuf> framesBeforeConnect = new ArrayList<>();
+
+    private @Nullable HandshakeFailure handshakeFailure;
+    private int featureLevel;
     private @Nullable ConnectionHandler handler;
     private @Nullable Channel channel;
     private @Nullable ByteBuf partialFrame;
@@ -47,17 +55,24 @@ final class TcpConnection extends ChannelInboundHandlerAdapter implements Connec
     }
 
     /** Takes over an established channel, and sends the frames that have waited for it. */
-    void attachChannel(Channel established) {
+    void attachChannel(Channel established, int negotiatedLevel) {
+        featureLevel = negotiatedLevel;
         channel = established;
         isEncrypted = established.pipeline().get(SslHandler.class) != null;
         established.pipeline().addLast(this);
-        framesBeforeConnect.forEach(frame -> writeFrame(established, frame));
+        encodersBeforeConnect.forEach(encoder -> writeFrame(established, encoder.apply(negotiatedLevel)));
+        encodersBeforeConnect.clear();
         framesBeforeConnect.clear();
         established.flush();
     }
 
     boolean isClosed() {
         return isClosed;
+    }
+
+    void failHandshake(HandshakeFailure failure) {
+        handshakeFailure = failure;
+        failConnection();
     }
 
     /** Closes the connection and calls {@link ConnectionHandler#onClosed}, unless it is closed already. */
@@ -76,10 +91,33 @@ final class TcpConnection extends ChannelInboundHandlerAdapter implements Connec
             frame.release();
         } else if (channel == null) {
             framesBeforeConnect.add(frame);
+            encodersBeforeConnect.add(_ -> frame);
         } else {
             writeFrame(channel, frame);
             channel.flush();
         }
+    }
+
+    @Override
+    public void sendEncoded(IntFunction<ByteBuf> encoder) {
+        if (channel != null) {
+            send(encoder.apply(featureLevel));
+        } else if (!isClosed) {
+            encodersBeforeConnect.add(encoder);
+        }
+    }
+
+    @Override
+    public int getFeatureLevel() {
+        if (channel == null) {
+            throw new IllegalStateException("The connection has not negotiated a feature level yet");
+        }
+        return featureLevel;
+    }
+
+    @Override
+    public @Nullable HandshakeFailure getHandshakeFailure() {
+        return handshakeFailure;
     }
 
     @Override
@@ -92,6 +130,7 @@ final class TcpConnection extends ChannelInboundHandlerAdapter implements Connec
     @Override
     public void close() {
         isClosed = true;
+        encodersBeforeConnect.clear();
         framesBeforeConnect.forEach(ByteBuf::release);
         framesBeforeConnect.clear();
         ByteBuf incompleteFrame = takePartialFrame();

@@ -11,9 +11,11 @@ import io.netty.channel.ChannelOption;
 import io.netty.util.NetUtil;
 import io.tierlog.common.Endpoint;
 import io.tierlog.common.config.ClusterSecret;
+import io.tierlog.common.format.FeatureLevels;
 import io.tierlog.common.io.Connection;
 import io.tierlog.common.io.ConnectionHandler;
 import io.tierlog.common.io.EventLoop;
+import io.tierlog.common.io.HandshakeFailure;
 import io.tierlog.common.io.Network;
 import io.tierlog.common.io.Threads;
 import io.tierlog.common.io.Timer;
@@ -24,8 +26,10 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -159,26 +163,41 @@ final class TcpNetwork implements Network {
                 channel.close();
                 return;
             }
-            channel.write(
+            outboundChannels.addChannel(channel);
+            channel.pipeline()
+                    .addLast(new HandshakeAnswerHandler(
+                            allocator,
+                            receiveAllocator,
+                            peerLevels -> loop.runTask(() -> handleAnswer(channel, peerLevels))));
+            channel.writeAndFlush(
                     HandshakeHandler.encodeHandshake(allocator, PeerMode.selectMode(security), serviceIndex),
                     channel.voidPromise());
+        }
+
+        private void handleAnswer(Channel channel, @Nullable FeatureLevels peerLevels) {
+            OptionalInt commonLevel =
+                    peerLevels == null ? OptionalInt.empty() : FeatureLevels.SUPPORTED.negotiateLevel(peerLevels);
+            if (commonLevel.isEmpty()) {
+                HandshakeFailure failure = new HandshakeFailure(peerLevels);
+                if (!connection.isClosed()) {
+                    outboundChannels.reportFailure(channel, failure.describeFailure(FeatureLevels.SUPPORTED));
+                }
+                channel.close();
+                connection.failHandshake(failure);
+                return;
+            }
+            int featureLevel = commonLevel.getAsInt();
             ClusterSecret secret = security.secret();
             if (secret == null) {
-                connection.attachChannel(channel);
+                completeHandshake(channel, featureLevel);
                 return;
             }
-            channel.flush();
-            if (!channel.isActive()) {
-                connection.failConnection();
-                return;
-            }
-            outboundChannels.addChannel(channel);
             new PeerAuthenticator(
                             secret,
                             security.findPeerIdentity(),
                             false,
                             serviceIndex,
-                            () -> loop.runTask(() -> handleAuthentication(channel)),
+                            () -> loop.runTask(() -> completeHandshake(channel, featureLevel)),
                             reason -> {
                                 outboundChannels.reportFailure(channel, reason);
                                 connection.failConnection();
@@ -186,12 +205,12 @@ final class TcpNetwork implements Network {
                     .startAuthentication(channel);
         }
 
-        private void handleAuthentication(Channel channel) {
+        private void completeHandshake(Channel channel, int featureLevel) {
             outboundChannels.removeChannel(channel);
             if (connection.isClosed()) {
                 channel.close();
             } else {
-                connection.attachChannel(channel);
+                connection.attachChannel(channel, featureLevel);
             }
         }
     }

@@ -79,6 +79,7 @@ public final class OperatorDispatcher {
                     OperatorRequest.CreateHold _,
                     OperatorRequest.DeleteHold _,
                     OperatorRequest.EnableDeletion _,
+                    OperatorRequest.FinalizeUpgrade _,
                     OperatorRequest.SetBrokerDrained _,
                     OperatorRequest.UnregisterBroker _,
                     OperatorRequest.RecoverPartition _,

@@ -84,6 +84,9 @@ public final class OperatorHandler implements OperatorDispatcher.Handler {
             case OperatorRequest.EnableDeletion _ ->
                 metadata.callConfirmedController(new ControllerRequest.EnableDeletion().withOrigin(origin))
                         .thenApply(_ -> true);
+            case OperatorRequest.DescribeUpgrade _ -> metadata.callController(new ControllerRequest.DescribeUpgrade());
+            case OperatorRequest.FinalizeUpgrade _ ->
+                metadata.callConfirmedController(new ControllerRequest.FinalizeUpgrade().withOrigin(origin));
             case OperatorRequest.DescribePlacement _ ->
                 metadata.confirmImage()
                         .thenCompose(image -> worker.submit(() -> PlacementDescription.describeImage(image)));

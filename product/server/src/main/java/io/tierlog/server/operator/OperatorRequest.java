@@ -5,6 +5,7 @@ import io.tierlog.common.OffsetRange;
 import io.tierlog.metadata.Hold;
 import io.tierlog.metadata.rpc.ControllerRequest;
 import io.tierlog.metadata.rpc.PartitionCopies;
+import io.tierlog.metadata.rpc.UpgradeStatus;
 import io.tierlog.tiering.OffsetLocation;
 import io.tierlog.tiering.tail.StreamEnd;
 import io.tierlog.tiering.verify.AuditObjectReader;
@@ -112,6 +113,12 @@ public sealed interface OperatorRequest<R> {
             implements OperatorRequest<AuditObjectReader.NamePage> {}
 
     record ReadAuditObject(String name) implements OperatorRequest<AuditEvents> {}
+
+    /** Describes the feature level and the nodes' releases, as the active controller has them. Any broker answers it. */
+    record DescribeUpgrade() implements OperatorRequest<UpgradeStatus> {}
+
+    /** Raises the feature level if every node supports the next one, and returns the new state. Any broker answers it. */
+    record FinalizeUpgrade() implements OperatorRequest<UpgradeStatus> {}
 
     /** Allows object deletion, which is off after a restore. Any broker answers it with true. */
     record EnableDeletion() implements OperatorRequest<Boolean> {}

@@ -96,6 +96,7 @@ public final class AccessRules {
                 switch (type.getSimpleName()) {
                     case "DescribeCluster",
                             "DescribeCopies",
+                            "DescribeUpgrade",
                             "DescribeBroker",
                             "LocateOffset",
                             "ListHolds",

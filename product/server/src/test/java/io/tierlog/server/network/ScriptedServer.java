@@ -132,7 +132,8 @@ final class ScriptedServer implements AutoCloseable {
                 real.network(),
                 allocator,
                 metrics,
-                real.fatalErrorHandler());
+                real.fatalErrorHandler(),
+                real.release());
         List<KafkaListener.Shard> shards = new ArrayList<>();
         for (int index = 0; index < (hasConnectionLoops ? 4 : 2); index++) {
             int shardIndex = index;

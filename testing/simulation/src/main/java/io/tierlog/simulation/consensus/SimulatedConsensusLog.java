@@ -3,11 +3,13 @@ package io.tierlog.simulation.consensus;
 import io.tierlog.common.io.EventLoop;
 import io.tierlog.common.io.NodeEnvironment;
 import io.tierlog.controller.consensus.ConsensusLog;
+import io.tierlog.metadata.NodeRelease;
 import io.tierlog.simulatedio.SimulatedNode;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -50,6 +52,11 @@ final class SimulatedConsensusLog implements ConsensusLog {
     @Override
     public void requestLeadershipTransfer() {
         quorum.transferLeadership(this);
+    }
+
+    @Override
+    public CompletableFuture<List<NodeRelease>> fetchReleases() {
+        return CompletableFuture.completedFuture(quorum.listReleases(this));
     }
 
     SimulatedNode getNode() {

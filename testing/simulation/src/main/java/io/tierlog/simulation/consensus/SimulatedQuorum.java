@@ -1,7 +1,9 @@
 package io.tierlog.simulation.consensus;
 
+import io.tierlog.common.config.NodeConfig;
 import io.tierlog.controller.consensus.ConsensusLog;
 import io.tierlog.metadata.MetadataPosition;
+import io.tierlog.metadata.NodeRelease;
 import io.tierlog.simulatedio.SimulatedNetwork;
 import io.tierlog.simulatedio.SimulatedNode;
 import io.tierlog.simulatedio.Simulation;
@@ -119,6 +121,21 @@ public final class SimulatedQuorum {
             removeLeader();
             electLeader(successors);
         }
+    }
+
+    /** The node ids count from 1. */
+    List<NodeRelease> listReleases(SimulatedConsensusLog requester) {
+        List<NodeRelease> releases = new ArrayList<>();
+        for (SimulatedNode node : nodes) {
+            SimulatedConsensusLog member = membersByNodeName.get(node.getName());
+            releases.add(new NodeRelease(
+                    NodeConfig.Role.CONTROLLER,
+                    releases.size() + 1,
+                    member != null && areConnected(requester, member)
+                            ? node.getEnvironment().release()
+                            : null));
+        }
+        return releases;
     }
 
     private void electLeader(List<SimulatedConsensusLog> candidates) {

@@ -42,6 +42,7 @@ public final class FaultInjector {
     private final ClockFaults clockFaults;
     private final AdminChanges adminChanges;
     private final DeletionChanges deletionChanges;
+    private final RollingUpgrade upgrade;
     private final List<FaultKind> enabledKinds;
     private final int meanIntervalMs;
     private @Nullable Timer nextFault;
@@ -60,6 +61,7 @@ public final class FaultInjector {
         this.clockFaults = new ClockFaults(cluster, timer);
         this.deletionChanges = new DeletionChanges(cluster, checker, workload, timer);
         this.adminChanges = new AdminChanges(cluster, checker, workload);
+        this.upgrade = new RollingUpgrade(cluster, this::restartNode);
         List<FaultKind> kinds = new ArrayList<>(List.of(FaultKind.values()));
         Collections.shuffle(kinds, random);
         int kindCount = random.nextInt(3, kinds.size() + 1);
@@ -116,6 +118,7 @@ public final class FaultInjector {
             if (!partitions.isEmpty()) {
                 injectFault(cluster.chooseElement(enabledKinds), cluster.chooseElement(partitions));
             }
+            upgrade.takeStep();
             scheduleFault();
         });
     }
@@ -251,6 +254,20 @@ public final class FaultInjector {
             timer.runLater(linkFaults.blockOneWay(cluster.getControllers().getNodes(), List.of(node)));
         }
         adminChanges.changeRetention();
+    }
+
+    private void restartNode(SimulatedNode node) {
+        SimulatedBroker broker = cluster.getBrokers().stream()
+                .filter(candidate -> candidate.getNode().equals(node))
+                .findAny()
+                .orElse(null);
+        if (broker == null) {
+            timer.applyTemporarily(node::crash, cluster.getControllers()::startControllers);
+        } else if (random.nextBoolean()) {
+            stopGracefully(broker);
+        } else {
+            timer.applyTemporarily(node::crash, broker::startBroker);
+        }
     }
 
     private void stopGracefully(SimulatedBroker broker) {

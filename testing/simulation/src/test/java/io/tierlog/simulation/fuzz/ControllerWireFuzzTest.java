@@ -39,7 +39,7 @@ class ControllerWireFuzzTest {
             byte[] frame = frames.get(random.nextInt(frames.size()));
             byte[] mutated = random.nextInt(8) == 0
                     ? Mutations.mutateBytes(frame, random)
-                    : Mutations.mutateBlob(frame, 2 + frame[1], random);
+                    : Mutations.mutateBlob(frame, 1 + frame[0], random);
             for (MessageCodec<?> codec : List.of(BrokerMessage.CODEC, ControllerMessage.CODEC)) {
                 try {
                     assertThat(codec.decodeFrame(Unpooled.wrappedBuffer(mutated)))
@@ -60,7 +60,7 @@ class ControllerWireFuzzTest {
             if (address.port() != REPLICATION_PORT) {
                 framesByType
                         .computeIfAbsent(
-                                new String(frame, 2, frame[1], StandardCharsets.US_ASCII), _ -> new ArrayList<>())
+                                new String(frame, 1, frame[0], StandardCharsets.US_ASCII), _ -> new ArrayList<>())
                         .add(frame);
             }
             return frame;

@@ -144,6 +144,7 @@ class NodeTransportTest {
         try (Socket socket = new Socket(address.host(), address.port())) {
             socket.setSoTimeout((int) Conditions.TIMEOUT.toMillis());
             socket.getOutputStream().write(encodeHandshake(0x544C4E53));
+            socket.getInputStream().skipNBytes(Integer.BYTES);
             socket.getOutputStream().write(createTlsHello());
 
             assertThat(socket.getInputStream().read())
