@@ -3,6 +3,7 @@ package io.tierlog.tiering.tail;
 import io.tierlog.common.LogPosition;
 import io.tierlog.common.PartitionId;
 import io.tierlog.common.io.EventLoop;
+import io.tierlog.common.io.Worker;
 import io.tierlog.metadata.CommittedLog;
 import io.tierlog.metadata.MetadataImage;
 import io.tierlog.metadata.RemoteLog;
@@ -134,13 +135,14 @@ public final class ShardTail {
     /** Encodes about {@code maxBytes} of new batches, first those for which acknowledgements wait, and with {@code urgentOnly} no others. */
     CompletableFuture<TailCollection.Result> collectBlocks(long maxBytes, boolean urgentOnly) {
         ArrayDeque<TailCursor> queue = new ArrayDeque<>(urgentCursors);
+        Worker encoder = queue.isEmpty() ? resources.encoder() : resources.urgentEncoder();
         urgentCursors.clear();
         if (!urgentOnly) {
             updateCommitMarks();
 
             queue.addAll(activeCursors);
         }
-        return new TailCollection(loop, resources, queue, maxBytes, this::deferCursor).collectBlocks();
+        return new TailCollection(loop, resources, encoder, queue, maxBytes, this::deferCursor).collectBlocks();
     }
 
     void confirmBlocks(List<TailCollection.CollectedBlock> blocks) {

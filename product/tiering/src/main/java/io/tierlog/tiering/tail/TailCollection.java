@@ -3,6 +3,8 @@ package io.tierlog.tiering.tail;
 import io.netty.buffer.ByteBuf;
 import io.tierlog.common.LogPosition;
 import io.tierlog.common.io.EventLoop;
+import io.tierlog.common.io.Futures;
+import io.tierlog.common.io.Worker;
 import io.tierlog.objectformat.TailBlock;
 import io.tierlog.storage.LocalLog;
 import io.tierlog.storage.LocalSegment;
@@ -33,6 +35,7 @@ final class TailCollection {
 
     private final EventLoop loop;
     private final TailResources resources;
+    private final Worker encoder;
     private final ArrayDeque<TailCursor> queue;
     private final Consumer<TailCursor> visitListener;
     private final List<CompletableFuture<List<CollectedBlock>>> encodings = new ArrayList<>();
@@ -45,11 +48,13 @@ final class TailCollection {
     TailCollection(
             EventLoop loop,
             TailResources resources,
+            Worker encoder,
             ArrayDeque<TailCursor> queue,
             long maxBytes,
             Consumer<TailCursor> visitListener) {
         this.loop = loop;
         this.resources = resources;
+        this.encoder = encoder;
         this.queue = queue;
         this.remainingBytes = maxBytes;
         this.visitListener = visitListener;
@@ -70,9 +75,8 @@ final class TailCollection {
             }
         }
         if (!ranges.isEmpty()) {
-            encodings.add(resources
-                    .encoder()
-                    .submit(() -> ranges.stream().map(Supplier::get).toList()));
+            encodings.add(
+                    encoder.submit(() -> ranges.stream().map(Supplier::get).toList()));
         }
         if (remainingBytes > 0 && !queue.isEmpty()) {
             // Unlike a queued task, a timer runs only after the next poll of the sockets.
@@ -80,14 +84,15 @@ final class TailCollection {
             return;
         }
         hasRemainder |= queue.stream().anyMatch(TailCursor::hasCollectableRecords);
-        loop.handleCompletion(
-                CompletableFuture.allOf(encodings.toArray(CompletableFuture<?>[]::new)),
-                _ -> result.complete(new Result(
-                        encodings.stream()
-                                .flatMap(encoding -> encoding.resultNow().stream())
-                                .toList(),
-                        hasRemainder)),
-                result::completeExceptionally);
+        // The worker that finishes last completes the result, which thus does not wait for the shard's other tasks.
+        Futures.forwardOutcome(
+                CompletableFuture.allOf(encodings.toArray(CompletableFuture<?>[]::new))
+                        .thenApply(_ -> new Result(
+                                encodings.stream()
+                                        .flatMap(encoding -> encoding.resultNow().stream())
+                                        .toList(),
+                                hasRemainder)),
+                result);
     }
 
     private void copyRange(TailCursor cursor, List<Supplier<CollectedBlock>> ranges) {

@@ -95,12 +95,13 @@ public final class TailUploader {
         this.store = store;
         this.health = health;
         this.controller = controller;
+        int encoderCount = Math.clamp(threads.getProcessorCount() / 4, 1, 4);
         this.resources = new TailResources(
                 clock,
                 environment.allocator(),
                 codec,
-                threads.createWorker(
-                        "tail-encoder", Math.clamp(threads.getProcessorCount() / 4, 1, 4), Threads.Priority.BACKGROUND),
+                threads.createWorker("tail-encoder", encoderCount, Threads.Priority.BACKGROUND),
+                threads.createWorker("tail-urgent", encoderCount, Threads.Priority.LIVE),
                 threads.createWorker("tail-reader", 2, Threads.Priority.BACKGROUND),
                 blockBytes,
                 maxObjectBytes);
