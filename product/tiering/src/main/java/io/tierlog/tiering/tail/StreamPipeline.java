@@ -150,16 +150,12 @@ final class StreamPipeline {
         } else if (blockedSinceNanos.isEmpty()) {
             blockedSinceNanos = OptionalLong.of(nowNanos);
         }
-        // The next object can repeat the blocks of a late PUT, which takes no token.
-        boolean hedgesEarly = status != StreamStatus.WRITABLE
-                || !(isCollectionRequested || isWriteRequested)
-                || !window.hasCapacity(pendingBytes, nowNanos);
-        Attempt attempt = budget.getNextTokenNanos() <= nowNanos ? window.startDueAttempt(hedgesEarly, nowNanos) : null;
+        Attempt attempt = budget.getNextTokenNanos() <= nowNanos ? window.startDueAttempt(true, nowNanos) : null;
         if (attempt != null) {
             budget.takeToken(nowNanos);
             return new RepeatPut(attempt);
         }
-        long attemptNanos = Math.max(window.findNextAttemptNanos(hedgesEarly), budget.getNextTokenNanos());
+        long attemptNanos = Math.max(window.findNextAttemptNanos(true), budget.getNextTokenNanos());
         if (isCollecting) {
             return new Wait(attemptNanos);
         }
@@ -223,7 +219,7 @@ final class StreamPipeline {
 
     private Action startWrite(long nowNanos) {
         acquireToken(nowNanos);
-        NextObject object = window.planObject(pendingBytes, nowNanos);
+        NextObject object = window.planObject(pendingBytes);
         hasToken = false;
         pendingBytes = 0;
         isWriteRequested = false;
