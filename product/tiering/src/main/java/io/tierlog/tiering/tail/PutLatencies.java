@@ -9,6 +9,8 @@ final class PutLatencies {
     /** Few enough to follow a queue quickly, and so many that independent delays are rarely all long. */
     private static final int RECENT_SAMPLE_COUNT = 8;
 
+    private static final double MIN_OVERTAKE_PROBABILITY = 0.1;
+
     private final long[] durationsNanos = new long[SAMPLE_COUNT];
     private long[] sortedNanos = new long[0];
     private long sampleCount;
@@ -52,7 +54,21 @@ final class PutLatencies {
         return Math.max(getQuantileNanos(0.8), getQuantileNanos(0.5) * 3 / 2);
     }
 
+    /** Returns whether a median PUT that starts now may well end before one that has run for {@code ageNanos}, or that is slower than any sample. */
+    boolean mayOvertake(long ageNanos) {
+        return countSamplesAbove(ageNanos + getQuantileNanos(0.5))
+                >= MIN_OVERTAKE_PROBABILITY * countSamplesAbove(ageNanos);
+    }
+
     private long getQuantileNanos(double quantile) {
         return sortedNanos[(int) (quantile * sortedNanos.length)];
+    }
+
+    private int countSamplesAbove(long durationNanos) {
+        int count = 0;
+        while (count < sortedNanos.length && sortedNanos[sortedNanos.length - 1 - count] > durationNanos) {
+            count++;
+        }
+        return count;
     }
 }

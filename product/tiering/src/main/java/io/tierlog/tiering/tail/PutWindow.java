@@ -22,6 +22,9 @@ final class PutWindow {
     /** No key is added while this many attempts run, which includes those of confirmed keys that have got no response. */
     private static final int MAX_RUNNING_ATTEMPT_COUNT = 64;
 
+    /** More gain almost nothing, and fewer leave a PUT of one second uncovered more often (journal/pipelined-tail-stream.md). */
+    private static final int MAX_REPEATED_KEY_COUNT = 3;
+
     /** One key and its object. */
     static final class Write {
         private final TailPosition position;
@@ -120,9 +123,27 @@ final class PutWindow {
         return writes.isEmpty() ? 0 : writes.getLast().startNanos + latencies.getQueueNanos() / 2;
     }
 
-    NextObject planObject(long blockBytes) {
-        long sequence = confirmedSequence + writes.size();
-        return new NextObject(new TailPosition(confirmedSequence, sequence, sequence), blockBytes, false);
+    /** The object repeats the keys from the oldest one on that it may overtake, as far as bandwidth is spare. */
+    NextObject planObject(long blockBytes, long nowNanos) {
+        int firstIndex = writes.size();
+        long repeatedBytes = 0;
+        for (int index = writes.size() - 1; index >= Math.max(0, writes.size() - MAX_REPEATED_KEY_COUNT); index--) {
+            Write write = writes.get(index);
+            repeatedBytes += write.blockBytes;
+            if (!write.isRepeatable
+                    || !latencies.hasDistribution()
+                    || blockBytes + repeatedBytes >= getFreeBytes()
+                    || !bandwidth.admitsBytes(repeatedBytes, nowNanos)) {
+                break;
+            }
+            if (!write.isStored && (write.hasFailedAttempt || latencies.mayOvertake(nowNanos - write.startNanos))) {
+                firstIndex = index;
+            }
+        }
+        return new NextObject(
+                new TailPosition(confirmedSequence, confirmedSequence + firstIndex, confirmedSequence + writes.size()),
+                blockBytes,
+                blockBytes <= maxMemoryBytes / 4);
     }
 
     /** Adds the key that {@link #planObject} has just returned, whose encoded object has {@code sizeBytes}. */

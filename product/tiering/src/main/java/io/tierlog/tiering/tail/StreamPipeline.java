@@ -150,12 +150,16 @@ final class StreamPipeline {
         } else if (blockedSinceNanos.isEmpty()) {
             blockedSinceNanos = OptionalLong.of(nowNanos);
         }
-        Attempt attempt = budget.getNextTokenNanos() <= nowNanos ? window.startDueAttempt(true, nowNanos) : null;
+        // The next object can repeat the blocks of a late PUT, which takes no token.
+        boolean hedgesEarly = status != StreamStatus.WRITABLE
+                || !(isCollectionRequested || isWriteRequested)
+                || !window.hasCapacity(pendingBytes, nowNanos);
+        Attempt attempt = budget.getNextTokenNanos() <= nowNanos ? window.startDueAttempt(hedgesEarly, nowNanos) : null;
         if (attempt != null) {
             budget.takeToken(nowNanos);
             return new RepeatPut(attempt);
         }
-        long attemptNanos = Math.max(window.findNextAttemptNanos(true), budget.getNextTokenNanos());
+        long attemptNanos = Math.max(window.findNextAttemptNanos(hedgesEarly), budget.getNextTokenNanos());
         if (isCollecting) {
             return new Wait(attemptNanos);
         }
@@ -219,7 +223,7 @@ final class StreamPipeline {
 
     private Action startWrite(long nowNanos) {
         acquireToken(nowNanos);
-        NextObject object = window.planObject(pendingBytes);
+        NextObject object = window.planObject(pendingBytes, nowNanos);
         hasToken = false;
         pendingBytes = 0;
         isWriteRequested = false;

@@ -104,7 +104,7 @@ class StreamPipelineTest {
         run.setLogNormalLatency(45, 200, 0);
         measureOpenLoop(10_000);
 
-        assertThat(run.computeLatencyMs(0.99)).isLessThan(200);
+        assertThat(run.computeLatencyMs(0.99)).isLessThan(125);
     }
 
     @ParameterizedTest

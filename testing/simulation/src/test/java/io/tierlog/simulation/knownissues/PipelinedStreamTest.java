@@ -39,6 +39,30 @@ class PipelinedStreamTest extends KnownIssueFixture {
                 .streamId();
     }
 
+    @Test
+    void recoversRecordsThatWereAcknowledgedBeyondAnAbsentKey() {
+        for (int index = 0; index < 20; index++) {
+            produceValue(orders, "earlier");
+        }
+        String absentKey = holdNextKey();
+        CompletableFuture<Long> repeated = sendValue(orders, "repeated");
+        simulation.runFor(Duration.ofMillis(60));
+        long offset = produceValue(orders, "later");
+        assertThat(simulation.await(repeated)).isEqualTo(offset - 1);
+        produceValue(orders, "last");
+        assertThat(verifyStream()).isEmpty();
+
+        eraseBrokers(FIRST_BROKERS);
+        simulation.runUntil(() -> getStream().hasSeal());
+        assertThat(store.getBucket().findObject(absentKey)).isNull();
+        assertThat(verifyStream()).isEmpty();
+        store.holdCalls(_ -> false);
+        startBrokers(FIRST_BROKERS);
+        recoverPartitions();
+
+        assertThat(consumeValues(orders)).containsEntry(offset - 1, "repeated").containsEntry(offset, "later");
+    }
+
     /** With so few PUTs so far, no object repeats another. */
     @Test
     void sealsAnAbsentKeyAndKeepsWhatDoesNotDependOnIt() {
