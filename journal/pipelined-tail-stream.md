@@ -72,7 +72,7 @@ Hedging is better on a link with about twice the required bandwidth, and any red
 - **Repeating until PUTs queue.** The first version repeated unless the fastest of the last 8 PUTs was 40 ms slower than usual. The signal came after the load had tripled: 776/1,901 ms on the 7 MB/s link, and 381/1,127 at 10 MB/s. `SpareBandwidth` now raises a byte rate in steps of 5%.
   Steps of 10% with cuts of 30% were slightly worse on every limited link.
 - **A threshold of 20 ms instead of 30** takes the standard store's own variation for a queue: a p99 of 195 instead of 151 ms with 50% correlation.
-- **A smaller window while PUTs queue**, instead of spacing the keys, oscillated: 139/520 ms on the 7 MB/s link. With neither, the 200 kB/s link had 1,397/2,648 ms.
+- **A smaller window while PUTs queue**, instead of spacing the keys, oscillated: 139/520 ms on the 7 MB/s link. With neither, and the following change, the 200 kB/s link had 1,397/2,648 ms.
 - **A base latency that rises by 1 ms a second** absorbed a standing queue: 388/645 ms on the 200 kB/s link. It now rises only with PUTs that started alone.
 - **Repeating two keys** is better on limited links, but leaves a PUT of one second uncovered more often: a p99.9 of 275 ms, against 95 with three or four.
 - **What remains.** The last row is the worst case, in which the index is larger than the records. One PUT after the other would take about 120 ms there, by calculation.

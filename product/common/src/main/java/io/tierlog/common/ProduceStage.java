@@ -11,7 +11,7 @@ public enum ProduceStage {
     APPEND,
     /** From the append until the in-sync replicas have synced the batch. */
     REPLICATION,
-    /** From the batch's eligibility for a tail object until that object's PUT starts. */
+    /** From the eligibility of a tail object's first batch until its PUT starts; later batches of the object wait less. */
     PUT_WAIT,
     /** From the start of the PUT until the object counts as stored. */
     PUT,
