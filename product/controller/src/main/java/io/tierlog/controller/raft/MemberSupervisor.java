@@ -105,7 +105,17 @@ final class MemberSupervisor {
 
     MemberReport createReport() {
         RatisMember currentMember = member;
-        return currentMember == null ? MemberReport.createUnformatted(config.nodeId()) : currentMember.createReport();
+        try {
+            return currentMember == null
+                    ? MemberReport.createUnformatted(config.nodeId())
+                    : currentMember.createReport();
+        } catch (IllegalStateException failure) {
+            // replaceDirectory changes the field before it closes the old member's log.
+            if (Objects.equals(currentMember, member)) {
+                throw failure;
+            }
+            return createReport();
+        }
     }
 
     void requestStop() {
