@@ -86,16 +86,23 @@ class CheckoutTest {
     void endsNodesOfKilledDemo() throws Exception {
         Path logFile = cluster.getDirectory().getPath().resolve("demo.log");
         String demoDirectory;
-        try (ServiceProcess _ = new ServiceProcess(createScriptProcess("demo"), logFile)) {
+        List<ProcessHandle> children;
+        try (ServiceProcess demo = new ServiceProcess(createScriptProcess("demo"), logFile)) {
             Conditions.waitUntil(
                     "the demo's cluster runs", () -> Files.readString(logFile).contains("serves the Kafka protocol"));
             demoDirectory = findDemoDirectory(Files.readString(logFile));
             assertThat(Programs.findProcesses("-Dtierlog.node=" + demoDirectory))
                     .hasSize(7);
+            children = demo.getProcess().children().toList();
         }
         Conditions.waitUntil(
                 "no process of the demo remains",
                 () -> Programs.findProcesses(demoDirectory).isEmpty());
+        // The watchdog still writes into the directory, and its command line is too long for findProcesses. A zombie
+        // has no command.
+        Conditions.waitUntil(
+                "the watchdog has exited",
+                () -> children.stream().allMatch(child -> child.info().command().isEmpty()));
         Utils.delete(Path.of(demoDirectory).toFile());
     }
 
