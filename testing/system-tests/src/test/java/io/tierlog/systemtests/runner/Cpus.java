@@ -12,6 +12,7 @@ import java.util.stream.Stream;
 /** CPU affinity and load on Linux. On another system, no process is pinned and no load is known. */
 final class Cpus {
     private static final boolean IS_LINUX = System.getProperty("os.name").equals("Linux");
+    private static final int MAX_CPU_COUNT = 8192;
 
     private Cpus() {}
 
@@ -45,7 +46,7 @@ final class Cpus {
 
     /** Returns, by CPU index, the seconds since boot that a CPU was idle or ran processes of a low priority. */
     static double[] readIdleSeconds() throws IOException {
-        double[] idleSeconds = new double[listAllowedCpus().getLast() + 1];
+        double[] idleSeconds = new double[MAX_CPU_COUNT];
         for (String line : IS_LINUX ? Files.readAllLines(Path.of("/proc/stat")) : List.<String>of()) {
             // cpuN user nice system idle iowait, in hundredths of a second.
             String[] fields = line.split(" ");

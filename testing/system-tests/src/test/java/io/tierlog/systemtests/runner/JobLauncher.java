@@ -28,6 +28,11 @@ final class JobLauncher {
         this.systemProperties = systemProperties;
     }
 
+    /** The jobs that start later use the archive. */
+    void createClassArchive(Collection<Integer> cpus) throws IOException, InterruptedException {
+        classPath.createArchive(Cpus.createPinningPrefix(cpus));
+    }
+
     RunningJob startJob(TestJob job, Collection<Integer> cpus) throws IOException {
         Path directory =
                 Files.createDirectory(outputDirectory.resolve(job.name().replace('#', '-')));

@@ -6,19 +6,21 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeSet;
 
 /**
  * Runs each job once, in the given order. Jobs that need exclusive CPUs come first, on the highest CPUs. The other jobs share
- * the remaining CPUs, and all of them once the exclusive jobs have ended.
+ * the remaining CPUs, and all of them once the exclusive jobs have ended. CPUs that are added to the affinity mask are shared too.
  */
 final class JobScheduler {
     /** The ten JVMs and the clients of a history test starve on four CPUs; see journal/ci-layout.md. */
     private static final int CPUS_PER_EXCLUSIVE_JOB = 8;
 
-    /** On a machine that has them beside one exclusive job. {@code .ci/run} runs the unit tests on these lowest CPUs. */
+    /** On a machine that has them beside one exclusive job. */
     private static final int MIN_SHARED_CPU_COUNT = 4;
 
     /** With this many shared CPUs for each job, a job starts regardless of the load. */
@@ -27,14 +29,18 @@ final class JobScheduler {
     private static final double MIN_CPUS_PER_SHARED_JOB = 1.5;
 
     /** Between these bounds, one job starts in each interval in which this share of the shared CPUs' time was idle. */
-    private static final double MIN_IDLE_SHARE = 0.25;
+    private static final double MIN_IDLE_SHARE = 0.15;
+
+    /** Fewer jobs save less time than the class data archive takes to create. */
+    private static final int MIN_JOB_COUNT_FOR_ARCHIVE = 30;
 
     private static final Duration INTERVAL = Duration.ofSeconds(1);
 
     private final JobLauncher launcher;
     private final Deque<TestJob> exclusiveJobs = new ArrayDeque<>();
     private final Deque<TestJob> sharedJobs = new ArrayDeque<>();
-    private final TreeSet<Integer> sharedCpus = new TreeSet<>(Cpus.listAllowedCpus());
+    private final Set<Integer> knownCpus = new HashSet<>(Cpus.listAllowedCpus());
+    private final TreeSet<Integer> sharedCpus = new TreeSet<>(knownCpus);
     private final Deque<List<Integer>> freeCpuSets = new ArrayDeque<>();
 
     /** The exclusive CPUs of each running job, which are none for a job on the shared CPUs. */
@@ -53,8 +59,16 @@ final class JobScheduler {
     }
 
     List<TestJob.Result> runJobs() throws IOException, InterruptedException {
+        if (sharedJobs.size() >= MIN_JOB_COUNT_FOR_ARCHIVE) {
+            // The first exclusive jobs do not wait for the archive, unless they would leave it no CPU.
+            if (!sharedCpus.isEmpty()) {
+                startExclusiveJobs();
+            }
+            launcher.createClassArchive(sharedCpus.isEmpty() ? knownCpus : sharedCpus);
+        }
         List<TestJob.Result> results = new ArrayList<>();
         while (!exclusiveJobs.isEmpty() || !sharedJobs.isEmpty() || !runningJobs.isEmpty()) {
+            Cpus.listAllowedCpus().stream().filter(knownCpus::add).forEach(sharedCpus::add);
             startExclusiveJobs();
             double idleShare = measureIdleShare();
             for (JobLauncher.RunningJob job : List.copyOf(runningJobs.keySet())) {

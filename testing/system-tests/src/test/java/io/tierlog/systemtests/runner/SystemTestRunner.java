@@ -19,9 +19,6 @@ import picocli.CommandLine.Parameters;
         description =
                 "Runs system tests in parallel on the CPUs of the current affinity mask, each class in its own JVM.")
 final class SystemTestRunner implements Callable<Integer> {
-    /** Fewer jobs save less time than the class data archive takes to create. */
-    private static final int MIN_JOB_COUNT_FOR_ARCHIVE = 30;
-
     private static final int SUMMARY_LINE_COUNT = 25;
 
     enum ExternalTests {
@@ -65,9 +62,6 @@ final class SystemTestRunner implements Callable<Integer> {
                 Files.createDirectories(Path.of("target", "runs").toAbsolutePath()), "");
         System.out.printf("Running %d jobs, with their output in %s%n", jobs.size(), outputDirectory);
         try (TestClassPath classPath = new TestClassPath(outputDirectory.resolve("lib"))) {
-            if (jobs.size() >= MIN_JOB_COUNT_FOR_ARCHIVE) {
-                classPath.createArchive();
-            }
             return printSummary(
                     new JobScheduler(jobs, new JobLauncher(classPath, outputDirectory, systemProperties)).runJobs());
         }

@@ -51,10 +51,11 @@ final class TestClassPath implements Closeable {
     }
 
     /** Archives the classes that the processes of {@code tierlog demo} load. */
-    void createArchive() throws IOException, InterruptedException {
+    void createArchive(List<String> commandPrefix) throws IOException, InterruptedException {
         String listOption = "-XX:DumpLoadedClassList=" + directory.resolve("%p.classlist");
         ProcessBuilder demo = new ProcessBuilder(createJavaCommand());
         demo.command().addAll(List.of(listOption, TierlogCommand.class.getName(), "demo"));
+        demo.command().addAll(0, commandPrefix);
         demo.environment().putAll(TestCluster.NODE_ENVIRONMENT);
         demo.environment().merge(JvmOptions.EXTRA_OPTIONS_VARIABLE, " " + listOption, String::concat);
         Programs.runProgram(demo, "").requireSuccess();
@@ -72,16 +73,16 @@ final class TestClassPath implements Closeable {
             }
         }
         String archiveOption = "-XX:SharedArchiveFile=" + directory.resolve("classes.jsa");
-        Programs.runProgram(
-                        "",
-                        createJavaCommand().getFirst(),
-                        "-Xshare:dump",
-                        "-XX:TieredStopAtLevel=1",
-                        "-XX:SharedClassListFile=" + Files.write(directory.resolve("classes.txt"), entries),
-                        archiveOption,
-                        "-cp",
-                        String.join(File.pathSeparator, jars))
-                .requireSuccess();
+        ProcessBuilder dump = new ProcessBuilder(
+                createJavaCommand().getFirst(),
+                "-Xshare:dump",
+                "-XX:TieredStopAtLevel=1",
+                "-XX:SharedClassListFile=" + Files.write(directory.resolve("classes.txt"), entries),
+                archiveOption,
+                "-cp",
+                String.join(File.pathSeparator, jars));
+        dump.command().addAll(0, commandPrefix);
+        Programs.runProgram(dump, "").requireSuccess();
         // A JVM would report on stdout that it cannot use the archived module graph, or an archive of another class
         // path.
         archiveOptions.addAll(List.of(archiveOption, "-Xlog:cds=off", "-Xlog:aot=off"));
