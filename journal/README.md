@@ -82,6 +82,7 @@ Each file records one design decision or measurement: the problem, every option 
 - [simulator-exemptions](simulator-exemptions.md): What its checker excuses with `remote.ack.enable`.
 - [history-check](history-check.md): An independent checker compares what real clients saw with the guarantees.
 - [history-check-on-few-cores](history-check-on-few-cores.md): Why the history tests stalled in CI.
+- [ci-layout](ci-layout.md): CI runs its stages concurrently, and the system tests from one queue.
 - [load-generator](load-generator.md): The verifying generator, and how Kafka is tuned for the comparison.
 
 ## Measurements and reviews

@@ -16,7 +16,4 @@ import org.junit.jupiter.api.extension.ExtendWith;
 public @interface ExpectedFailure {
     /** Describes the bug. */
     String value();
-
-    /** Whether the bug shows only in some runs. If it is false, a run without the failure fails the test. */
-    boolean timingDependent() default false;
 }

@@ -53,11 +53,8 @@ public final class ExpectedFailures implements InvocationInterceptor {
             throw new TestAbortedException(
                     "Expected failure: " + annotation.value() + ": " + error.getMessage(), error);
         }
-        if (!annotation.timingDependent()) {
-            throw new AssertionError(
-                    "The test passed, but has @ExpectedFailure(\"" + annotation.value()
-                            + "\"). If the bug is fixed, remove the annotation, assertPromise and its row in docs/known-issues.md");
-        }
+        throw new AssertionError("The test passed, but has @ExpectedFailure(\"" + annotation.value()
+                + "\"). If the bug is fixed, remove the annotation, assertPromise and its row in docs/known-issues.md");
     }
 
     @Override

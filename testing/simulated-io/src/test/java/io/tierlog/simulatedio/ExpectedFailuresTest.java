@@ -28,8 +28,6 @@ class ExpectedFailuresTest {
         "throwsInsideThePromise, FAILED, connection refused",
         "failsToCloseAResource, FAILED, lost record",
         "keepsThePromise, FAILED, The test passed",
-        "keepsATimingDependentPromise, SUCCESSFUL, ''",
-        "breaksATimingDependentPromise, ABORTED, lost record",
         "breaksThePromiseWithoutTheAnnotation, FAILED, lost record"
     })
     void reportsTheOutcome(String methodName, TestExecutionResult.Status expectedStatus, String expectedMessage) {
@@ -78,7 +76,7 @@ class ExpectedFailuresTest {
         }
 
         @Test
-        @ExpectedFailure(value = "bug", timingDependent = true)
+        @ExpectedFailure("bug")
         void failsInTheSetUp() {
             fail("no leader");
         }
@@ -103,18 +101,6 @@ class ExpectedFailuresTest {
         @ExpectedFailure("bug")
         void keepsThePromise() {
             assertPromise(() -> {});
-        }
-
-        @Test
-        @ExpectedFailure(value = "bug", timingDependent = true)
-        void keepsATimingDependentPromise() {
-            assertPromise(() -> {});
-        }
-
-        @Test
-        @ExpectedFailure(value = "bug", timingDependent = true)
-        void breaksATimingDependentPromise() {
-            assertPromise(() -> fail("lost record"));
         }
 
         @Test

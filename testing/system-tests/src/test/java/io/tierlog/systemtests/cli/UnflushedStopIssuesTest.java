@@ -4,6 +4,8 @@ import static io.tierlog.simulatedio.ExpectedFailures.assertPromise;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tierlog.cli.cluster.NodeName;
+import io.tierlog.localstore.proxy.Fault;
+import io.tierlog.localstore.proxy.FaultRule;
 import io.tierlog.simulatedio.ExpectedFailure;
 import io.tierlog.systemtests.harness.Conditions;
 import io.tierlog.systemtests.harness.TestClients;
@@ -24,11 +26,8 @@ class UnflushedStopIssuesTest {
     @RegisterExtension
     final TestCluster cluster = new TestCluster().setControllerCount(1).setBrokerCount(1);
 
-    /** The leader uploads for a reader's query at most once in 30 s, so the test passes if its set-up takes longer. */
     @Test
-    @ExpectedFailure(
-            value = "A reader keeps a latest offset whose records it cannot serve while the brokers are down",
-            timingDependent = true)
+    @ExpectedFailure("A reader keeps a latest offset whose records it cannot serve while the brokers are down")
     void reachesTheLatestOffsetOfAReaderAfterTheBrokerHasFailed() throws Exception {
         cluster.setReaderCount(1);
         TestClients clients = startWithRecord();
@@ -36,6 +35,9 @@ class UnflushedStopIssuesTest {
         Conditions.waitUntil(
                 "the reader has the latest offset", () -> readers.getOffset(PARTITION, OffsetSpec.latest()) == 1);
         assertThat(readers.readValues(PARTITION)).containsExactly("first");
+        // No upload that the reader's query starts ends before the kill.
+        cluster.getStoreFaults()
+                .setRules(FaultRule.injectFault(Fault.STALL).withMethod("PUT").withUriPattern("\\.segment"));
         clients.produceValues(PARTITION, List.of("second"));
         long endOffset = readers.getOffset(PARTITION, OffsetSpec.latest());
         assertThat(endOffset).isEqualTo(2);

@@ -125,19 +125,28 @@ class SupersededChangeTest {
     /** Runs last: a broker that is paused again right after this pause may date its waiting requests before both. */
     @Test
     @Order(Integer.MAX_VALUE)
-    @ExpectedFailure(
-            value = "The deletion of an unknown topic does not reach the controller, and supersedes no creation",
-            timingDependent = true)
+    @ExpectedFailure("The deletion of an unknown topic does not reach the controller, and supersedes no creation")
     void refusesACreationThatWaitedDuringADeletionOfTheAbsentTopic() throws Exception {
+        // The resumed broker can also fail the request because its session has ended, so the promise must hold in every
+        // round.
+        for (int round = 0; round < 8; round++) {
+            waitForBothBrokers();
+            Errors error = delayCreationDuringDeletion("revived-" + round);
+
+            assertPromise(() -> assertThat(error).isNotEqualTo(Errors.NONE));
+        }
+    }
+
+    private static Errors delayCreationDuringDeletion(String name) throws Exception {
         CreateTopicsResponseData response;
         try (RawConnection delayed = openConnection(BROKER)) {
             CLUSTER.pauseNodes(BROKER);
             try {
-                delayed.sendRequest(createCreation("revived"), 5);
+                delayed.sendRequest(createCreation(name), 5);
                 Thread.sleep(CLIENT_TIMEOUT);
                 try (RawConnection connection = openConnection(OTHER_BROKER)) {
-                    connection.sendRequest(createDeletion(List.of("revived")), 5);
-                    assertThat(receiveError(connection, "revived")).isEqualTo(Errors.UNKNOWN_TOPIC_OR_PARTITION);
+                    connection.sendRequest(createDeletion(List.of(name)), 5);
+                    assertThat(receiveError(connection, name)).isEqualTo(Errors.UNKNOWN_TOPIC_OR_PARTITION);
                 }
             } finally {
                 CLUSTER.resumeNodes(BROKER);
@@ -145,9 +154,7 @@ class SupersededChangeTest {
             response = delayed.receiveResponse();
         }
         waitUntilBrokerServesClients();
-
-        Errors error = Errors.forCode(response.topics().find("revived").errorCode());
-        assertPromise(() -> assertThat(error).isNotEqualTo(Errors.NONE));
+        return Errors.forCode(response.topics().find(name).errorCode());
     }
 
     private static void assertRefusalAndRetry(RawConnection connection, String name) throws Exception {
