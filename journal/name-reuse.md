@@ -29,4 +29,4 @@ They were compared by reasoning; only the last was built.
 - An undelete cannot move the offsets of existing records, so a position from another topic of that name can still be misread. Refusing such an undelete would prevent the main use: undoing a deletion after a client has created the topic again.
   In that case the position is now above the undeleted topic's end, so it is out of range. `ReaderPositionCheck` stays for that.
 
-**Tests.** `NameReuseTest`, `RecreatedTopicTest` and `ReaderTest.deliversTheFirstRecordOfARecreatedTopicThatHasPassedThePosition`. The last two were expected failures, and no longer use `auto.offset.reset=earliest`.
+**Tests.** `RecreatedTopicClientsTest` (six stock clients), `NameReuseTest`, `RecreatedTopicTest` and `ReaderTest.deliversTheFirstRecordOfARecreatedTopicThatHasPassedThePosition`. The last two were expected failures, and no longer use `auto.offset.reset=earliest`.
