@@ -30,3 +30,6 @@ They were compared by reasoning; only the last was built.
   In that case the position is now above the undeleted topic's end, so it is out of range. `ReaderPositionCheck` stays for that.
 
 **Tests.** `RecreatedTopicClientsTest` (six stock clients), `NameReuseTest`, `RecreatedTopicTest` and `ReaderTest.deliversTheFirstRecordOfARecreatedTopicThatHasPassedThePosition`. The last two were expected failures, and no longer use `auto.offset.reset=earliest`.
+
+The random simulator creates no topic again. In one run with a temporary patch, every topic began at offset 2^24, and 198 of 200 seeds passed. In the other two, both with a restore, the checker took the start's move from 0 to that offset for retention.
+That is what the adoption of a first offset does; those seeds were not followed further.
