@@ -130,12 +130,17 @@ public final class TailCheck {
                     Objects.requireNonNull(TailKey.parseKey(keys.getFirst())).streamId();
             TailStream stream = cluster.getImage().tail().getStream(streamId);
             long trimSequence = stream == null ? 0 : stream.trimSequence();
-            long endSequence = TailPosition.findCompleteSequence(
-                    trimSequence,
-                    keys.stream().map(key -> readIndex(key).position()).toList());
-            keys.stream()
-                    .filter(key -> readIndex(key).position().sequence() < endSequence)
-                    .forEach(completeKeys::add);
+            List<TailPosition> positions =
+                    keys.stream().map(key -> readIndex(key).position()).toList();
+            long trimmedEndSequence = TailPosition.findCompleteSequence(0, positions);
+            long endSequence = TailPosition.findCompleteSequence(trimSequence, positions);
+            for (String key : keys) {
+                long sequence = readIndex(key).position().sequence();
+                // A seal also trims the objects above an unconfirmed key, so a trim says nothing about those below it.
+                if (sequence < (sequence < trimSequence ? trimmedEndSequence : endSequence)) {
+                    completeKeys.add(key);
+                }
+            }
         });
         return completeKeys;
     }
