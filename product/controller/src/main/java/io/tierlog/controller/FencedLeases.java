@@ -22,8 +22,9 @@ final class FencedLeases {
     /**
      * @param round the round of {@link PropagationBarrier} that includes the fencing
      * @param expiryNanos a running time, or {@link #UNBOUNDED} while the broker may be able to renew its lease
+     * @param voterIds the brokers that were not drained at the fencing. The holder does not count those that are added later
      */
-    private record Lease(long round, long expiryNanos) {}
+    private record Lease(long round, long expiryNanos, List<Integer> voterIds) {}
 
     private final FailureDetector detector;
     private final RunningClock runningClock;
@@ -45,15 +46,18 @@ final class FencedLeases {
                 .map(BrokerRegistration::brokerId)
                 .toList();
         leasesByBrokerId.keySet().retainAll(fencedIds);
-        fencedIds.forEach(brokerId -> leasesByBrokerId.putIfAbsent(brokerId, new Lease(round, UNBOUNDED)));
+        List<Integer> voterIds = image.listAssignableBrokers().stream()
+                .map(BrokerRegistration::brokerId)
+                .toList();
+        fencedIds.forEach(brokerId -> leasesByBrokerId.putIfAbsent(brokerId, new Lease(round, UNBOUNDED, voterIds)));
     }
 
     /** Bounds the leases that cannot be renewed, now that every broker that is not fenced has confirmed {@code confirmedRound}. */
     void recordConfirmation(MetadataImage image, long confirmedRound) {
         leasesByBrokerId.replaceAll((brokerId, lease) -> lease.expiryNanos() == UNBOUNDED
                         && lease.round() <= confirmedRound
-                        && !mayReachMajority(image, brokerId)
-                ? new Lease(lease.round(), runningClock.getRunningNanos() + LEASE_NANOS)
+                        && !mayReachMajority(image, brokerId, lease.voterIds())
+                ? new Lease(lease.round(), runningClock.getRunningNanos() + LEASE_NANOS, lease.voterIds())
                 : lease);
     }
 
@@ -82,9 +86,11 @@ final class FencedLeases {
     }
 
     /** Only fenced brokers can lack the fencing of {@code brokerId}, and it asks none whose fencing it has applied. */
-    private boolean mayReachMajority(MetadataImage image, int brokerId) {
+    private boolean mayReachMajority(MetadataImage image, int brokerId, List<Integer> voterIds) {
         long appliedRound = getAppliedRound(brokerId);
-        List<BrokerRegistration> voters = image.listAssignableBrokers();
+        List<BrokerRegistration> voters = image.listAssignableBrokers().stream()
+                .filter(broker -> voterIds.contains(broker.brokerId()))
+                .toList();
         long confirmingCount = voters.stream()
                 .map(voter -> leasesByBrokerId.get(voter.brokerId()))
                 .filter(lease -> lease != null && lease.round() > appliedRound)
