@@ -32,7 +32,8 @@ The minority flag, the threshold for long pauses in `PauseGuard` and the control
 - If most brokers crash together, or are down at an election of the controller, those changes report a timeout although nobody serves: a crash cannot be told from a cut. Brokers that fail one after another cause no such error under one controller.
 - Without a quorum, brokers that were fenced earlier now count against the majority.
 - One clock read for each append. It was not measured.
-- Adding, draining or unregistering brokers while others are cut off changes the majority that the controller computes, and a new process of a broker ends the wait for the old one. These are the operator's statements that those brokers are gone.
+- Draining or unregistering brokers that are cut off changes the majority that the controller computes, and a new process of a broker ends the wait for the old one. These are the operator's statements that those brokers are gone.
+- Adding a broker did so too, as an independent reviewer (a model) reproduced: three of five brokers still served, while the controller counted three of six. It now counts the voters at the fencing, which an election of the controller forgets.
 - Without authentication, an expired lease refuses no read of committed records, so that they stay readable when the quorum and half of the brokers are lost.
 
 **Tests.** `PartialFailureIssuesTest.acknowledgesNoRecordIntoADeletedTopicAfterShortPauses` was an expected failure. In `StaleMetadataIssuesTest`, `acknowledgesNoDeletionWhileAnIsolatedMajorityServesTheTopic` replaces one that required both an acknowledged deletion and a refused write,

@@ -10,7 +10,7 @@ import java.util.Optional;
 import org.junit.jupiter.api.Test;
 
 /** Combines the serving lease with changes of the set of brokers that are not drained. */
-class ServingLeaseReviewTest extends KnownIssueFixture {
+class ServingLeaseTest extends KnownIssueFixture {
     @Test
     void acknowledgesNoRecordIntoADeletedTopicAfterVotersAreAdded() {
         PartitionId orders = createTopic("orders", FIRST_BROKERS, LOCAL_ACK);
