@@ -19,8 +19,8 @@ class ServingLeaseTest extends KnownIssueFixture {
         runForSeconds(2);
         isolateBrokers(FIRST_BROKERS);
         runForSeconds(5);
-        awaitResult(getControllerClient(4).sendRequest(new ControllerRequest.SetBrokerDrained(6, false)))
-                .orElseThrow();
+        assertThat(awaitResult(getControllerClient(4).sendRequest(new ControllerRequest.SetBrokerDrained(6, false))))
+                .isPresent();
 
         boolean isAcknowledged = awaitResult(
                         getControllerClient(4).sendRequest(new ControllerRequest.DeleteTopic(orders.topicId())))
