@@ -98,7 +98,8 @@ public final class SeedRun {
                 .setDeletionDelay(cluster.chooseElement(
                         List.of(Duration.ZERO, Duration.ofSeconds(3), Duration.ofSeconds(20), Duration.ofDays(1))));
         // Writes that wait for the store cannot fill the disks during its outage.
-        boolean remoteAck = simulation.getSeed() % 4 != 0 && incident != Incident.FULL_DISKS;
+        boolean remoteAck = incident == Incident.LOST_READ_AHEAD
+                || (simulation.getSeed() % 4 != 0 && incident != Incident.FULL_DISKS);
         cluster.getControllers().setRemoteAckDefault(remoteAck);
         if (simulation.getSeed() % 5 == 2) {
             RollingUpgrade.installPreviousRelease(cluster);
@@ -125,7 +126,7 @@ public final class SeedRun {
         boolean commitsOffsets = random.nextInt(incident == Incident.FULL_DISKS ? 2 : 4) == 0;
         workload.startClients(random.nextInt(1, 4), settings, commitsOffsets);
         LOG.info("Created partitions={} with settings={}", workload.getAllPartitions(), settings);
-        if (Incident.DISK_DISASTERS.contains(incident)) {
+        if (incident.isDiskDisaster()) {
             // Nothing can report the loss of a topic that neither a snapshot nor a disk contains.
             simulation.runFor(Duration.ofMillis(500));
         }
@@ -142,7 +143,7 @@ public final class SeedRun {
         Disasters disasters = new Disasters(cluster, checker, workload, faults);
         Outages outages = new Outages(cluster, checker, workload, faults);
         runIncident(incident, disasters, outages);
-        if (Incident.DISK_DISASTERS.contains(incident) && random.nextInt(4) == 0) {
+        if (incident.isDiskDisaster() && random.nextInt(4) == 0) {
             runIncident(cluster.chooseElement(Incident.DISK_DISASTERS), disasters, outages);
         }
         LOG.info("Ending the faults");
@@ -165,6 +166,7 @@ public final class SeedRun {
             case ISOLATED_REPLICAS -> disasters.recoverBesideIsolatedReplicas();
             case FULL_DISKS -> outages.fillDisks();
             case LOST_LINK -> outages.loseLink();
+            case LOST_READ_AHEAD -> disasters.loseReadAheadRecords();
         }
     }
 

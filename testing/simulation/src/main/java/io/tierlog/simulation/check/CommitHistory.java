@@ -2,6 +2,7 @@ package io.tierlog.simulation.check;
 
 import io.tierlog.common.EpochStart;
 import io.tierlog.common.OffsetRange;
+import io.tierlog.metadata.ReadAhead;
 import io.tierlog.metadata.RemoteLog;
 import io.tierlog.storage.LocalLog;
 import io.tierlog.storage.LocalSegment;
@@ -50,7 +51,7 @@ public final class CommitHistory {
                 skipsByEpoch
                         .getOrDefault(epochMarker.epoch(), Optional.empty())
                         .filter(skip -> skip.endOffset() > endOffset && hasBatchOf(log, epochMarker))
-                        .ifPresent(skip -> committedSkipEnds.put(skip.startOffset(), skip.endOffset()));
+                        .ifPresent(skip -> addCommittedSkip(log, skip));
             }
         }
         for (LocalSegment segment : log.getSegments().reversed()) {
@@ -63,6 +64,23 @@ public final class CommitHistory {
         }
         commitNanosByEndOffset.put(highWatermark, nowNanos);
         endOffset = highWatermark;
+    }
+
+    /** Consumers may pass a skip, so it must replace no committed record. */
+    private void addCommittedSkip(LocalLog log, OffsetRange skip) {
+        if (skip.startOffset() < endOffset || skip.endOffset() - skip.startOffset() > ReadAhead.MARGIN) {
+            throw new AssertionError("skip=%s exceeds the margin or starts below committedOffset=%d (partition=%s)"
+                    .formatted(skip, endOffset, log.getPartitionId()));
+        }
+        committedSkipEnds.put(skip.startOffset(), skip.endOffset());
+    }
+
+    /** Removes the commits from {@code offset} on, an earlier {@link #getEndOffset}, after a rollback of every disk. */
+    public void removeCommitsFrom(long offset) {
+        epochsByStartOffset.tailMap(offset).clear();
+        commitNanosByEndOffset.tailMap(offset, false).clear();
+        committedSkipEnds.tailMap(offset).clear();
+        endOffset = offset;
     }
 
     /** The first batch of an epoch is in the tail cache after the event that appends it. */

@@ -66,16 +66,18 @@ public final class TailCheck {
 
     /**
      * Checks a response with the offsets below {@code endOffset} of a topic with {@code remote.ack.enable}. The bucket must have them,
-     * unless {@code read_uncommitted} got them within the margin above a stored record of their own epoch.
+     * unless {@code read_uncommitted} got them within the margin above a stored record of their own epoch, which is not released.
      */
     public void checkRead(PartitionId partitionId, CommitHistory commits, long endOffset, boolean readCommitted) {
         long storedEndOffset = Math.max(
                 findStoredEndOffset(partitionId, commits, listExtents(partitionId, listObjectKeys())),
                 commits.getHiddenEndOffset());
+        ReadAhead readAhead = cluster.getPartition(partitionId).state().getReadAhead();
         if (endOffset > storedEndOffset
                 && !hasAcceptedDamage
                 && (readCommitted
                         || endOffset > storedEndOffset + ReadAhead.MARGIN
+                        || storedEndOffset <= readAhead.releasedEnd().endOffset()
                         || commits.getEpoch(storedEndOffset - 1) != commits.getEpoch(endOffset - 1))) {
             throw new AssertionError(
                     "Early read: endOffset=%d was served with readCommitted=%s, but the bucket ends at offset=%d (partition=%s)"

@@ -166,6 +166,19 @@ public final class InvariantChecker {
         }
     }
 
+    /**
+     * Returns the task that accepts a rollback of every disk to this moment. The records that are committed until it runs may then be
+     * lost, but their offsets must get no others.
+     */
+    public Runnable prepareRollback() {
+        Map<Observation, Long> endOffsets = new LinkedHashMap<>();
+        observations.values().forEach(observation -> endOffsets.put(observation, observation.commits.getEndOffset()));
+        return () -> endOffsets.forEach((observation, endOffset) -> {
+            observation.commits.removeCommitsFrom(endOffset);
+            observation.history.acceptRollback(endOffset);
+        });
+    }
+
     /** Returns the data objects and incomplete multipart uploads that the metadata does not refer to. */
     public List<String> findOrphans() {
         Stream<String> objects =

@@ -22,6 +22,7 @@ public final class OffsetProber {
     private final InvariantChecker checker;
     private final PartitionHistory history;
     private final PartitionId partitionId;
+    private long reportedStableOffset;
     private boolean running;
 
     public OffsetProber(SimulatedCluster cluster, InvariantChecker checker, PartitionId partitionId) {
@@ -108,7 +109,7 @@ public final class OffsetProber {
         long earliestOffset = history.getReportedEarliestOffset();
         LongConsumer earliestOffsetCheck = history.createEarliestOffsetCheck(0);
         long latestOffset = history.getReportedLatestOffset();
-        switch (simulation.getRandom().nextInt(5)) {
+        switch (simulation.getRandom().nextInt(6)) {
             case 0 ->
                 listOffset(
                         ListOffsetsRequest.EARLIEST_TIMESTAMP, listed -> earliestOffsetCheck.accept(listed.offset()));
@@ -129,16 +130,30 @@ public final class OffsetProber {
                             "timestamp=%d gave the deleted offset=%d",
                             timestamp,
                             listed.offset());
-                    checker.checkCommitted(partitionId, listed.offset() + 1);
+                    checker.checkRead(partitionId, listed.offset() + 1, false);
                 });
             }
             case 2 -> probeEpochEnd();
+            case 3 -> probeStableOffset();
             default ->
                 listOffset(ListOffsetsRequest.LATEST_TIMESTAMP, listed -> {
                     checker.checkRead(partitionId, listed.offset(), false);
                     history.observeLatestOffset(listed.offset(), latestOffset);
                 });
         }
+    }
+
+    private void probeStableOffset() {
+        long minimumOffset = reportedStableOffset;
+        listOffset(ListOffsetsRequest.LATEST_TIMESTAMP, true, listed -> {
+            checker.checkRead(partitionId, listed.offset(), true);
+            history.checkCondition(
+                    listed.offset() >= minimumOffset,
+                    "The stable offset decreased from %d to %d",
+                    minimumOffset,
+                    listed.offset());
+            reportedStableOffset = Math.max(reportedStableOffset, listed.offset());
+        });
     }
 
     /** Validates a consumed position, as a consumer does after a leader change. None may be reported as truncated. */
@@ -164,7 +179,13 @@ public final class OffsetProber {
     }
 
     private void listOffset(long timestamp, Consumer<ListedOffset> check) {
-        cluster.callLeader(partitionId, service -> service.listOffset(partitionId, -1, timestamp, TIMEOUT_MS))
+        listOffset(timestamp, false, check);
+    }
+
+    private void listOffset(long timestamp, boolean readCommitted, Consumer<ListedOffset> check) {
+        cluster.callLeader(
+                        partitionId,
+                        service -> service.listOffset(partitionId, -1, timestamp, readCommitted, TIMEOUT_MS))
                 .thenAccept(listed -> simulation.schedule(Duration.ZERO, () -> check.accept(listed)));
     }
 }

@@ -12,9 +12,13 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The responses that clients have received for one partition. Each method throws {@link AssertionError} on a contradiction. */
 public final class PartitionHistory {
+    private static final Logger LOG = LoggerFactory.getLogger(PartitionHistory.class);
+
     private final PartitionId partitionId;
     private final NavigableMap<Long, Long> recordIdsByOffset = new TreeMap<>();
     private final Map<Long, Long> offsetsByRecordId = new HashMap<>();
@@ -23,6 +27,7 @@ public final class PartitionHistory {
     private final List<OffsetRange> unobservableRanges = new ArrayList<>();
     private final List<OffsetRange> undeletedRanges = new ArrayList<>();
     private final NavigableMap<Integer, Long> consumedEndOffsetsByEpoch = new TreeMap<>();
+    private final List<Long> rollbackOffsets = new ArrayList<>();
     private long nextRecordId;
     private long nextProducerId;
     private long reportedEarliestOffset;
@@ -104,6 +109,26 @@ public final class PartitionHistory {
     /** Removes the records from {@code offset} on, after the destruction of all their copies. Their offsets stay taken. */
     public void removeRecordsFrom(long offset) {
         removeRecords(recordIdsByOffset.tailMap(offset));
+    }
+
+    /** Like {@link #removeRecordsFrom} after a rollback of every disk, which the consumers of those records may see as a truncation. */
+    void acceptRollback(long offset) {
+        LOG.info(
+                "A rollback of partition={} to offset={} affects readRecordCount={}",
+                partitionId,
+                offset,
+                recordIdsByOffset.tailMap(offset).size());
+        removeRecordsFrom(offset);
+        consumedEndOffsetsByEpoch.replaceAll((_, endOffset) -> Math.min(endOffset, offset));
+        rollbackOffsets.add(offset);
+    }
+
+    /** Returns whether a rollback can have removed the records that a consumer has read in {@code offsets}. */
+    boolean isRolledBack(OffsetRange offsets) {
+        return rollbackOffsets.stream().anyMatch(offset -> offset <= offsets.startOffset())
+                && !lostRecordIdsByOffset
+                        .subMap(offsets.startOffset(), offsets.endOffset())
+                        .isEmpty();
     }
 
     private void removeRecords(SortedMap<Long, Long> lostRecords) {

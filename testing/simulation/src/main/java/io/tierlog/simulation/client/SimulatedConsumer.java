@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.tierlog.broker.fetch.ReadSession;
 import io.tierlog.common.LogPosition;
+import io.tierlog.common.OffsetRange;
 import io.tierlog.common.PartitionId;
 import io.tierlog.metadata.Partition;
 import io.tierlog.simulatedio.Simulation;
@@ -219,12 +220,15 @@ public final class SimulatedConsumer {
                     fetchOffset,
                     read,
                     current.connection.getBrokerId());
-            history.checkCondition(
-                    read.divergingPosition() == null,
-                    "fetchOffset=%d was reported as truncated to %s",
-                    fetchOffset,
-                    read.divergingPosition());
-            if (read.error() == Errors.OFFSET_OUT_OF_RANGE) {
+            LogPosition divergingPosition = read.divergingPosition();
+            if (divergingPosition != null) {
+                history.checkCondition(
+                        history.isRolledBack(new OffsetRange(divergingPosition.endOffset(), fetchOffset)),
+                        "fetchOffset=%d was reported as truncated to %s",
+                        fetchOffset,
+                        divergingPosition);
+                positions.replace(read.partitionId(), fetchOffset, divergingPosition.endOffset());
+            } else if (read.error() == Errors.OFFSET_OUT_OF_RANGE) {
                 CommitHistory commits = checker.getCommits(read.partitionId());
                 long logStartOffset = commits.getHiddenEndOffset();
                 history.checkCondition(

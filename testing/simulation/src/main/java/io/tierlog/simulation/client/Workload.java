@@ -205,6 +205,17 @@ public final class Workload {
             transactions.awaitWrites();
         }
     }
+
+    /** Sends a batch of each kind to every partition from new producers, since the others may be waiting for the store. */
+    public void sendToAllPartitions() {
+        for (PartitionId partitionId : partitions) {
+            for (boolean idempotent : List.of(true, false)) {
+                producers.add(new SimulatedProducer(cluster, checker.getHistory(partitionId), idempotent));
+                producers.getLast().sendBatch();
+            }
+        }
+    }
+
     /** Runs until a new producer's batches are acknowledged. */
     public void produceBatches(PartitionId partitionId, int batchCount) {
         new SimulatedProducer(cluster, checker.getHistory(partitionId), true).produceBatches(batchCount);

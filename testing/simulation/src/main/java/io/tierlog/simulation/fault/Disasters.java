@@ -18,6 +18,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -36,6 +37,9 @@ public final class Disasters {
 
     /** Without {@code remote.ack.enable}, if every disk is rolled back, the loss of a record that was committed less long ago may go unnoticed. */
     private static final Duration UNNOTICED_LOSS_LIMIT = Duration.ofSeconds(1);
+
+    /** The responses of a broker that has lost power arrive within this time. */
+    private static final Duration RESPONSE_DELAY_LIMIT = Duration.ofSeconds(1);
 
     private final SimulatedCluster cluster;
     private final Simulation simulation;
@@ -147,6 +151,53 @@ public final class Disasters {
                 random.nextBoolean() ? List.of() : chooseBrokers(1),
                 broker -> getDisk(broker).erase());
         simulation.getObjectStore().setFaultInjector(_ -> StoreFault.NONE);
+        restoreAndRecoverCluster();
+    }
+
+    /** See {@link Incident#LOST_READ_AHEAD}. Every topic has {@code remote.ack.enable}, so no acknowledged record is lost. */
+    public void loseReadAheadRecords() {
+        prepareDisaster();
+        faults.stopFaults();
+        operator.finishPartitionCreation(workload);
+        if (random.nextInt(4) > 0) {
+            // Only a leader whose epoch has a stored record reads ahead.
+            cluster.waitUntilHealthy();
+            workload.writeToAllPartitions();
+        }
+        faults.startFaults();
+        simulation.getObjectStore().setFaultInjector(_ -> StoreFault.UNAVAILABLE);
+        runRandomTime(1_500);
+        faults.stopFaults();
+        runRandomTime(1_500);
+        cluster.getControllers().getNodes().forEach(SimulatedNode::losePower);
+        Map<SimulatedBroker, SimulatedDisk.Snapshot> oldDisks = new LinkedHashMap<>();
+        cluster.getBrokers()
+                .forEach(broker -> oldDisks.put(broker, getDisk(broker).takeSnapshot()));
+        Runnable acceptRollback = checker.prepareRollback();
+        workload.sendToAllPartitions();
+        runRandomTime(2_000);
+        // A pending start of a broker may run while the last responses reach their clients.
+        Runnable repair = faults.getLinkFaults().blockBothWays(simulation.getNodes(), simulation.getNodes());
+        simulation.getNodes().forEach(SimulatedNode::losePower);
+        simulation.runFor(RESPONSE_DELAY_LIMIT);
+        simulation.getNodes().forEach(SimulatedNode::losePower);
+        repair.run();
+        acceptRollback.run();
+        oldDisks.forEach((broker, disk) -> getDisk(broker).restoreSnapshot(disk));
+        // No record may lack a copy now, so any gap fails the check.
+        survivalCheck.destroyDisks(() -> {});
+        simulation.getObjectStore().setFaultInjector(_ -> StoreFault.NONE);
+        faults.startFaults();
+        if (random.nextBoolean()) {
+            restoreAndRecoverCluster();
+        } else {
+            cluster.getControllers().startControllers();
+            cluster.getBrokers().forEach(broker -> faults.getTimer().runLater(broker::startBroker));
+            recoverCluster();
+        }
+    }
+
+    private void restoreAndRecoverCluster() {
         operator.restoreControllers();
         cluster.startAllNodes();
         recoverCluster();

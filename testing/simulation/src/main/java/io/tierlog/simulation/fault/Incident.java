@@ -22,11 +22,18 @@ public enum Incident {
     /** The store is down while acks=all writes, acks=1 writes and offset commits exceed the brokers' small disks. */
     FULL_DISKS,
     /** One link, or every link to one replication port, stays down, and each partition must accept writes meanwhile. */
-    LOST_LINK;
+    LOST_LINK,
+    /** Every disk returns to a moment of a store and controller outage, after which consumers have read further records. */
+    LOST_READ_AHEAD;
 
-    /** The incidents of which a second one may follow the first, in the same seed. */
+    /** The incidents that may follow a {@linkplain #isDiskDisaster disk disaster} in the same seed, whatever its settings. */
     public static final List<Incident> DISK_DISASTERS =
             List.of(LOST_DISKS, UNMOUNTED_DISKS, OLD_DISKS, LATE_DISKS, RESTORE);
+
+    /** Returns whether several disks, or those of the controllers, are lost or rolled back. */
+    public boolean isDiskDisaster() {
+        return this == LOST_READ_AHEAD || DISK_DISASTERS.contains(this);
+    }
 
     /** Returns what a seed draws from without {@code --incidents}: half of the seeds have no incident. */
     public static List<Incident> getDefaultIncidents() {
