@@ -46,3 +46,24 @@ replication messages and the WAL are written inside their state machines, and a 
 instead derives a description from the classes: the Smile schemas by reflection, and the binary encoders from their bytecode. It needs no list of encoders, and its price is that a
 refactoring of one changes a line.
 
+## A roll between two builds
+
+The previous release was a separate build of the same sources, with the version 0.2.99 and the range 4 to 4. Level 5 has no content yet, so the two differ in the
+negotiation and in the version of the Smile formats, and in no field. Three controllers, three brokers, one reader and the clients had six cores of a 32-core
+machine that other tests oversubscribed, with a load average of 36 to 151.
+
+`RollingUpgradeHistoryTest` rolled to the new build, back, and forward again, with four steps that killed nodes, and finalized. In 190 s of load, 171,252 records were acknowledged and 580
+transactions committed, with no violation. Two transactional producers were fenced. Their timeout is 5 s and the longest stalls were 5 to 8 s, but that cause was not confirmed.
+
+A second run followed `docs/upgrading.md` on a local cluster, with `tierlog produce` at about 200 records/s. A finalization before the last broker was refused, all 15,870 records arrived,
+and the previous build could not start afterwards. The stop of all nodes from 0.2.0, and the rollback of a broker that a cluster of 0.2.0 had refused, worked with a build of commit 5d182ba3.
+
+| Graceful step | Longest pause of one partition in the history test, ms | Highest produce-to-consume time in the second run, ms |
+|---|---|---|
+| None | Not measured | 61 |
+| Controllers 1, 2, 3 | 985, 452, 356 | 63, 77, 60 |
+| Brokers 1, 2, 3 | 503, 1,074, 1,754 | 145, 397, 676 |
+| Reader | 237 | 1,546 |
+
+**The target of 500 ms is not shown on real processes.** Each column is one run. The machine's load quadrupled during the second one, whose clients did not use the reader, so its last two figures
+probably measure that load. In the simulator, commits pause for less than 500 ms in each broker's step, and a test checks that. A run on an idle machine is missing.
