@@ -66,6 +66,22 @@ Cells have the time from a commit to its confirmation as p50/p99/p99.9 in ms, an
 
 **Repeating wins under load**, because a hedge starts only once a PUT is late, and takes the token of the next object. It does nothing for a PUT that no object follows, so that case alone keeps its hedge.
 Hedging is better on a link with about twice the required bandwidth, and any redundancy loses a little on one that is nearly full. Whether S3's PUT times are independent was not measured.
+Hedging every late PUT is commit dd0be11d, which ccafd9fa removes. Both designs limit their redundant bytes in the same way.
+
+**With real processes**, as a check: three brokers, 2,000 records/s of 200 bytes to 200 partitions, replies paced, and one window of 12 s per cell. Everything shared six CPUs of a busy machine, and the designs ran once each, one after the other.
+Cells have the acknowledgement's p50/p99 and the consumer's p99 in ms, and the share of the sent bytes that was redundant.
+
+| Store | Hedging | Repeating |
+|---|---|---|
+| Standard | 203/278; 52; 12% | 122/154; 36; 48% |
+| Standard, 50% correlated | 181/313; 63; 13% | 143/211; 48; 50% |
+| Express | 31/113; 24; 3% | 50/278; 96; 20% |
+| Fixed | 52/79; 21; 0.3% | 70/109; 36; 0.2% |
+
+Repeating lost the last two rows. The machine's load average rose to 149 during its run, which is the likely cause, since the fixed store got almost no repeated bytes; the run was not repeated.
+The express row also shows that delays from a lack of CPU time look like a variable store, and cause repetitions.
+
+With 1% or 5% of the store's requests one second late, the same load had an acknowledgement p99 of 109 and 122 ms, against 100 ms without a fault. With 5% of 500s it was 143 ms.
 
 ## What failed
 
@@ -75,7 +91,8 @@ Hedging is better on a link with about twice the required bandwidth, and any red
 - **A smaller window while PUTs queue**, instead of spacing the keys, oscillated: 139/520 ms on the 7 MB/s link. With neither, and the following change, the 200 kB/s link had 1,397/2,648 ms.
 - **A base latency that rises by 1 ms a second** absorbed a standing queue: 388/645 ms on the 200 kB/s link. It now rises only with PUTs that started alone.
 - **Repeating two keys** is better on limited links, but leaves a PUT of one second uncovered more often: a p99.9 of 275 ms, against 95 with three or four.
-- **What remains.** The last row is the worst case, in which the index is larger than the records. One PUT after the other would take about 120 ms there, by calculation.
+- **Not tried:** PUTs without the SDK's request pipeline, which the prototype measured at 0.3 instead of 1.5 ms of CPU time each. The encoder runs at live priority while a client waits; that gain was not measured by itself.
+- **What remains.** The last row of the simulated table is the worst case, in which the index is larger than the records. One PUT after the other would take about 120 ms there, by calculation.
 
 ## The seal
 
