@@ -1,6 +1,6 @@
 # Measurements after 0.1.0
 
-Runs of commits between 0.1.0 and the one that [Performance](../docs/performance.md) describes, which were not repeated on that commit. The
+Runs of commits between 0.1.0 and the one that [measurements-0.2.0](measurements-0.2.0.md) describes, which were not repeated on that commit. The
 [method](../docs/benchmarks.md) is the same, and so is the machine unless a section names another. The ingest rates have [their own file](ingest-rates.md).
 
 ## Devices
