@@ -53,7 +53,7 @@ public final class TailCheck {
 
     /** Checks that the bucket has every record below {@code endOffset}, as an acknowledgement with {@code remote.ack.enable} states. */
     public void checkAcknowledgement(PartitionId partitionId, CommitHistory commits, long endOffset) {
-        long storedEndOffset = findStoredEndOffset(partitionId, commits, listExtents(partitionId, listObjectKeys()));
+        long storedEndOffset = findStoredEndOffset(partitionId, commits, listExtents(partitionId, listCompleteKeys()));
         // The metadata drops a gap below the log start offset, where a surviving record would be removed too.
         boolean isLost = commits.skipGaps(endOffset - 1) >= endOffset
                 && endOffset > cluster.getPartition(partitionId).remoteLog().logStartOffset();
@@ -70,7 +70,7 @@ public final class TailCheck {
      */
     public void checkRead(PartitionId partitionId, CommitHistory commits, long endOffset, boolean readCommitted) {
         long storedEndOffset = Math.max(
-                findStoredEndOffset(partitionId, commits, listExtents(partitionId, listObjectKeys())),
+                findStoredEndOffset(partitionId, commits, listExtents(partitionId, listCompleteKeys())),
                 commits.getHiddenEndOffset());
         ReadAhead readAhead = cluster.getPartition(partitionId).state().getReadAhead();
         if (endOffset > storedEndOffset
@@ -105,7 +105,7 @@ public final class TailCheck {
     /** Checks that no tail object has the first record of a gap that a recovery has just recorded. */
     public void checkGap(PartitionId partitionId, OffsetRange gap) {
         long endOffset =
-                TailExtent.findContiguousEndOffset(listExtents(partitionId, listCompleteKeys()), gap.startOffset());
+                TailExtent.findContiguousEndOffset(listExtents(partitionId, listObjectKeys()), gap.startOffset());
         if (endOffset > gap.startOffset()) {
             throw new AssertionError(
                     "A surviving copy was given up: gap=%s, but tail objects reach offset=%d (partition=%s)"
