@@ -8,7 +8,7 @@ the formatter) runs with `SCHED_IDLE`, also on the history tests' CPUs, of which
 
 ## Measured
 
-One run on 32 cores of a Xeon virtual machine, with about two cores of other load. It had three failed system test classes, three failed seeds and two failed unit tests, and precedes the last three rows of the next table.
+One run on 32 cores of a Xeon virtual machine, with about two cores of other load. It had three failed system test classes, three failed seeds and two failed unit tests, and precedes the last two rows of the next table.
 
 | Stage | Wall, s | CPU, s |
 |---|---|---|
@@ -33,7 +33,6 @@ needs 18 CPU s to start, and the system tests start about 260. Sharing clusters 
 | Only C1 in Maven | Not measured by itself. With C2, the compilation with Error Prone took 480 CPU s |
 | `scripts/test` runs one cluster, 20 seeds per core, and the simulator's classes concurrently | 28 CPU minutes became 22, on two cores that other work also used. It was not timed on two idle cores |
 | The first history tests do not wait for the archive | Not measured; at most 70 s |
-| A class starts while 15% of the CPU time is idle, instead of 25% | Not measured |
 | The unit tests have four CPUs of their own | Not measured. On eight CPUs beside five clusters they got 1.5, because each node has an autogroup and all of Maven has one |
 
 ## Rejected
@@ -41,6 +40,7 @@ needs 18 CPU s to start, and the system tests start about 260. Sharing clusters 
 - **Surefire's forks** for the system tests. They cannot be pinned, ordered or admitted by load.
 - **`-XX:+AOTClassLinking`** in the archive: 2.8 CPU s for a broker's start against 2.6. **Higher compilation thresholds and one compiler thread:** 2.5.
 - **Only C1 for the unit tests.** It saved 25% of the CPU time of four modules, but `ConsumerProtocolTest.matchesDeepestAcceptedExpressionOnHalfOfDefaultStack` overflowed its stack. The parallel collector saved nothing, there or in the simulator.
+- **Starting a class while 15% of the CPU time is idle**, instead of 25%. In its one run, beside other work, a leader was demoted for its pauses, which failed `ConsumerFanOutTest`. That test now has two brokers, of which neither can be demoted.
 - **Commands in the test's JVM.** Not built: tests would no longer cover a command's process, its exit code and its streams.
 
 ## Wrong guesses

@@ -29,7 +29,7 @@ final class JobScheduler {
     private static final double MIN_CPUS_PER_SHARED_JOB = 1.5;
 
     /** Between these bounds, one job starts in each interval in which this share of the shared CPUs' time was idle. */
-    private static final double MIN_IDLE_SHARE = 0.15;
+    private static final double MIN_IDLE_SHARE = 0.25;
 
     /** Fewer jobs save less time than the class data archive takes to create. */
     private static final int MIN_JOB_COUNT_FOR_ARCHIVE = 30;
