@@ -295,7 +295,7 @@ class S3ObjectStoreFaultTest {
 
         assertThat(BucketCheck.findProblems(store, "broker-1")).hasSize(1);
 
-        assertThat(store.listMultipartUploads(BucketCheck.KEY_PREFIX + "broker-1")
+        assertThat(store.listMultipartUploads(BucketCheck.KEY_PREFIX + "broker-1.multipart")
                         .join())
                 .isEmpty();
     }
@@ -305,7 +305,7 @@ class S3ObjectStoreFaultTest {
     void bucketCheckReportsOnlyPersistentCorruption(int corruptedCount, int expectedProblemCount) {
         proxy.setRules(injectFault(Fault.CORRUPT_RESPONSE)
                 .withMethod("GET")
-                .withUriPattern("/node$")
+                .withUriPattern("/node(.multipart)?$")
                 .withMaxCount(corruptedCount));
 
         assertThat(BucketCheck.findProblems(store, "node")).hasSize(expectedProblemCount);

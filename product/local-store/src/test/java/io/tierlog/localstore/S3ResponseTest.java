@@ -155,6 +155,20 @@ class S3ResponseTest {
     }
 
     @Test
+    void findsNoAbsenceInA404WithoutS3sErrorCode() {
+        assertFailure(404, "", () -> store.findObjectSize("key"), Reason.UNAVAILABLE);
+    }
+
+    @Test
+    void reportsARefusedHeaderAsUnsupported() {
+        responses.add(new Response(501, "<Error><Code>NotImplemented</Code></Error>"));
+
+        assertThat(BucketCheck.findProblems(store, "node"))
+                .extracting(BucketCheck.Problem::severity)
+                .containsExactly(BucketCheck.Severity.UNSUPPORTED);
+    }
+
+    @Test
     void takesOnly412ForALostConditionalWrite() {
         responses.add(new Response(412, "<Error><Code>PreconditionFailed</Code></Error>"));
         assertThat(store.putObjectIfAbsent("key", ByteBuffer.allocate(1)).join())

@@ -41,6 +41,11 @@ public record MetadataListing(
         return formatPrefix(clusterId) + "bucket_" + bucketId;
     }
 
+    /** Returns the key of the object that names a recent snapshot, for a controller that cannot wait for a listing. */
+    public static String formatPointerKey(UUID clusterId) {
+        return formatPrefix(clusterId) + "pointer";
+    }
+
     public static String formatProbeKey(UUID clusterId, UUID probeId) {
         return formatPrefix(clusterId) + "probe_" + probeId;
     }

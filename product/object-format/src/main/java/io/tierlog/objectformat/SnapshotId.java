@@ -1,16 +1,20 @@
 package io.tierlog.objectformat;
 
+import io.netty.buffer.Unpooled;
 import io.tierlog.common.format.BlobFormat;
 import io.tierlog.common.format.CorruptDataException;
+import io.tierlog.common.format.Decoder;
 import io.tierlog.metadata.MetadataImage;
 import io.tierlog.metadata.codec.MetadataCodec;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.Locale;
 import java.util.UUID;
 
 /** Identifies the object with the snapshot of the image at {@code index}. */
 public record SnapshotId(UUID clusterId, int generation, long index) {
     private static final BlobFormat FORMAT = new BlobFormat("Metadata snapshot", 0x544C4D53, 1);
+    private static final BlobFormat POINTER_FORMAT = new BlobFormat("Snapshot pointer", 0x544C5350, 1);
 
     public static SnapshotId fromImage(MetadataImage image) {
         return new SnapshotId(
@@ -19,6 +23,24 @@ public record SnapshotId(UUID clusterId, int generation, long index) {
 
     public static byte[] encodeSnapshot(MetadataImage image) {
         return FORMAT.encode(MetadataCodec.encodeSnapshot(image));
+    }
+
+    /** Decodes the object under {@link MetadataListing#formatPointerKey}. */
+    public static SnapshotId decodePointer(UUID clusterId, byte[] content) throws IOException {
+        byte[] payload = POINTER_FORMAT
+                .decode(content, MetadataListing.formatPointerKey(clusterId))
+                .payload();
+        return Decoder.decodeAll(
+                POINTER_FORMAT.name(),
+                Unpooled.wrappedBuffer(payload),
+                input -> new SnapshotId(clusterId, input.readInt(), input.readLong()));
+    }
+
+    public byte[] encodePointer() {
+        return POINTER_FORMAT.encode(ByteBuffer.allocate(Integer.BYTES + Long.BYTES)
+                .putInt(generation)
+                .putLong(index)
+                .array());
     }
 
     public String formatKey() {

@@ -57,11 +57,16 @@ public record TailKey(UUID clusterId, @Nullable Integer slot, long streamId, lon
         return new TailKey(clusterId, slot, streamId, newSequence);
     }
 
+    /** Returns the key after which a listing starts with this one, or null for a stream's first key. */
+    public @Nullable String formatPreviousKey() {
+        return sequence == 0 ? null : withSequence(sequence - 1).formatKey();
+    }
+
     public String formatKey() {
         return String.format(Locale.ROOT, "%s%012d", formatStreamPrefix(), sequence);
     }
 
-    private String formatStreamPrefix() {
+    public String formatStreamPrefix() {
         return slot == null
                 ? String.format(Locale.ROOT, "%s%016d_", formatClusterPrefix(clusterId), streamId)
                 : String.format(Locale.ROOT, "%s%x/%016d/", formatClusterPrefix(clusterId), slot, streamId);

@@ -1,5 +1,6 @@
 package io.tierlog.objectstore;
 
+import io.tierlog.common.io.Futures;
 import io.tierlog.objectstore.ObjectStore.MultipartUpload;
 import io.tierlog.objectstore.ObjectStoreException.Reason;
 import java.nio.ByteBuffer;
@@ -9,20 +10,33 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-/** Exercises every operation that a node needs on one small object, and names what the bucket refuses or lacks. */
+/** Exercises every operation that a node needs on a few small objects, and names what the bucket refuses or lacks. */
 public final class BucketCheck {
-    /** The prefix of the probe objects. One remains only if its process was killed during the check. */
+    /** The prefix of the probe objects. They remain only if its process was killed during the check. */
     public static final String KEY_PREFIX = "bucket-check/";
+
+    /** What an operator can do about a store without conditional writes. */
+    public static final String CONDITIONAL_WRITE_ADVICE =
+            "On Google Cloud Storage, set store.api=gcs on every node. Otherwise use a store that enforces it, or set default.remote.ack.enable=false on the controllers, with which the loss of every disk loses acknowledged records.";
 
     private static final int MAX_ABORT_ATTEMPTS = 10;
     private static final int MAX_READ_ATTEMPTS = 6;
+
+    /** A store that lists in a random order passes the check once in 120 times. */
+    private static final int LISTED_KEY_COUNT = 5;
+
     private static final String MULTIPART_FEATURE = "multipart upload";
+    private static final String OTHER_STORE_ADVICE =
+            "Check the store.* settings, or use a general purpose bucket of a store that docs/installation.md lists";
     private static final byte[] CONTENT = "Tierlog bucket check".getBytes(StandardCharsets.US_ASCII);
 
     /** How a problem affects a cluster. */
     public enum Severity {
+        /** Tierlog cannot run on this store, so the node stops. */
+        UNSUPPORTED,
         /** Uploads, reads or deletions cannot work until the operator acts. */
         ERROR,
         /** The store is unavailable for now, or lacks a feature that normal operation does not need. */
@@ -34,16 +48,38 @@ public final class BucketCheck {
 
     private final ObjectStore store;
     private final String key;
+
+    /** Some stores allow only one write of a key in a second, so the multipart upload has its own. */
+    private final String multipartKey;
+
+    /** In key order. */
+    private final List<String> listedKeys;
+
+    private final boolean requiresConditionalWrites;
     private final List<Problem> problems = new ArrayList<>();
 
-    private BucketCheck(ObjectStore store, String key) {
+    private BucketCheck(ObjectStore store, String key, boolean requiresConditionalWrites) {
         this.store = store;
         this.key = key;
+        this.multipartKey = key + ".multipart";
+        this.listedKeys = IntStream.range(0, LISTED_KEY_COUNT)
+                .mapToObj(index -> key + ".listed-" + index)
+                .toList();
+        this.requiresConditionalWrites = requiresConditionalWrites;
     }
 
-    /** Blocks until the check ends. Concurrent checks of one bucket need distinct values of {@code probeName}. */
+    /** As {@link #findProblems(ObjectStore, String, boolean)}, for a cluster with the default settings. */
     public static List<Problem> findProblems(ObjectStore store, String probeName) {
-        BucketCheck check = new BucketCheck(store, KEY_PREFIX + probeName);
+        return findProblems(store, probeName, true);
+    }
+
+    /**
+     * Blocks until the check ends. Concurrent checks of one bucket need distinct values of {@code probeName}.
+     *
+     * @param requiresConditionalWrites whether {@code default.remote.ack.enable} is known to be true
+     */
+    public static List<Problem> findProblems(ObjectStore store, String probeName, boolean requiresConditionalWrites) {
+        BucketCheck check = new BucketCheck(store, KEY_PREFIX + probeName, requiresConditionalWrites);
         check.runSteps();
         return List.copyOf(check.problems);
     }
@@ -56,11 +92,10 @@ public final class BucketCheck {
             return;
         }
         boolean readable = runStep("ranged GET", "s3:GetObject", this::checkRangedRead);
-        runStep("PUT with If-None-Match", "s3:PutObject", this::checkConditionalWrite);
-        runStep(
-                "ListObjectsV2",
-                "s3:ListBucket",
-                () -> store.listObjects(key, null).join());
+        runStep("conditional PUT", "s3:PutObject", this::checkConditionalWrite);
+        if (runStep("PUT", "s3:PutObject", this::writeListedKeys)) {
+            runStep("ListObjectsV2", "s3:ListBucket", this::checkListing);
+        }
         runStep(MULTIPART_FEATURE, "s3:PutObject", () -> {
             if (checkMultipartAbort()) {
                 checkMultipartCompletion(readable);
@@ -75,7 +110,7 @@ public final class BucketCheck {
         if (attemptCount == 0) {
             return CompletableFuture.completedFuture(null);
         }
-        return store.listMultipartUploads(key)
+        return store.listMultipartUploads(multipartKey)
                 .thenCompose(uploads -> CompletableFuture.allOf(
                         uploads.stream().map(store::abortMultipartUpload).toArray(CompletableFuture<?>[]::new)))
                 .exceptionallyCompose(_ -> abortRemainingUploads(attemptCount - 1));
@@ -100,17 +135,44 @@ public final class BucketCheck {
     }
 
     private void checkConditionalWrite() {
-        if (store.putObjectIfAbsent(key, ByteBuffer.wrap(CONTENT)).join()) {
-            problems.add(
-                    new Problem(
-                            Severity.WARNING,
-                            "The store ignores If-None-Match on PUT, so topics with remote.ack.enable=true, the default, accept no writes with acks=all. Use a store that enforces it, or set default.remote.ack.enable=false on the controllers, with which acknowledged records can be lost. A restore needs it too, and without it a broker that is cut off from the controllers can leave tail objects that are never deleted"));
+        if (store.putObjectIfAbsent(key, ByteBuffer.wrap(CONTENT))
+                .exceptionallyCompose(
+                        error -> ObjectStoreException.hasReason(Futures.unwrapCause(error), Reason.UNSUPPORTED)
+                                ? CompletableFuture.completedFuture(true)
+                                : CompletableFuture.failedFuture(error))
+                .join()) {
+            problems.add(new Problem(
+                    requiresConditionalWrites ? Severity.UNSUPPORTED : Severity.WARNING,
+                    "The store does not enforce If-None-Match on PUT, so topics with remote.ack.enable=true, the default, accept no writes with acks=all, and a restore does not work. "
+                            + CONDITIONAL_WRITE_ADVICE));
+        }
+    }
+
+    private void writeListedKeys() {
+        CompletableFuture.allOf(listedKeys.stream()
+                        .map(listedKey -> store.putObject(listedKey, ByteBuffer.allocate(0)))
+                        .toArray(CompletableFuture<?>[]::new))
+                .join();
+    }
+
+    private void checkListing() {
+        List<String> keys = ObjectListings.listObjects(store, key + ".listed-", _ -> true).join().stream()
+                .map(ObjectStore.ObjectSummary::key)
+                .toList();
+        if (!keys.equals(keys.stream().sorted().toList())) {
+            problems.add(new Problem(
+                    Severity.UNSUPPORTED,
+                    "The store does not list in key order: %s. %s".formatted(keys, OTHER_STORE_ADVICE)));
+        } else if (!keys.equals(listedKeys)) {
+            problems.add(new Problem(
+                    Severity.ERROR,
+                    "The listing %s lacks objects that the store has confirmed: %s".formatted(keys, listedKeys)));
         }
     }
 
     /** Returns whether the store accepts parts. */
     private boolean checkMultipartAbort() {
-        MultipartUpload upload = store.createMultipartUpload(key).join();
+        MultipartUpload upload = store.createMultipartUpload(multipartKey).join();
         boolean partAccepted = runStep(
                 MULTIPART_FEATURE,
                 "s3:PutObject",
@@ -119,7 +181,7 @@ public final class BucketCheck {
         runStep(
                 MULTIPART_FEATURE,
                 "s3:ListBucketMultipartUploads",
-                () -> store.listMultipartUploads(key).join());
+                () -> store.listMultipartUploads(multipartKey).join());
         runStep(
                 MULTIPART_FEATURE,
                 "s3:AbortMultipartUpload",
@@ -127,25 +189,31 @@ public final class BucketCheck {
         return partAccepted;
     }
 
-    /** The key already exists, so only other contents prove that the completion took effect. */
     private void checkMultipartCompletion(boolean readable) {
         ByteBuffer content = ByteBuffer.wrap(CONTENT, 1, CONTENT.length - 1);
-        MultipartUpload upload = store.createMultipartUpload(key).join();
+        MultipartUpload upload = store.createMultipartUpload(multipartKey).join();
         store.completeMultipartUpload(
                         upload, List.of(store.uploadPart(upload, 1, content).join()))
                 .join();
         if (readable
-                && !returnsContent(() -> ByteBuffer.wrap(store.getObject(key).join()), content)) {
+                && !returnsContent(
+                        () -> ByteBuffer.wrap(store.getObject(multipartKey).join()), content)) {
             problems.add(new Problem(
                     Severity.ERROR,
-                    "The completed multipart upload of key=" + key + " has other bytes than were written"));
+                    "The completed multipart upload of key=" + multipartKey + " has other bytes than were written"));
         }
     }
 
     private void checkDeletion() {
-        if (!store.deleteObjects(List.of(key)).join().isEmpty()) {
+        List<String> remainingKeys = store.deleteObjects(
+                        Stream.concat(Stream.of(key, multipartKey), listedKeys.stream())
+                                .toList())
+                .join();
+        if (!remainingKeys.isEmpty()) {
             problems.add(new Problem(
-                    Severity.ERROR, "The store did not delete key=" + key + "; check the permission s3:DeleteObject"));
+                    Severity.ERROR,
+                    "The store did not delete key=" + remainingKeys.getFirst()
+                            + "; check the permission s3:DeleteObject"));
         }
     }
 
@@ -176,6 +244,11 @@ public final class BucketCheck {
             case BUCKET_NOT_FOUND -> new Problem(Severity.ERROR, "The bucket does not exist: " + detail);
             case NOT_FOUND, OBJECT_TOO_SHORT ->
                 new Problem(Severity.ERROR, "The bucket lost the probe object: " + detail);
+            case UNSUPPORTED ->
+                new Problem(
+                        Severity.UNSUPPORTED,
+                        "The store lacks the required feature '%s': %s. %s"
+                                .formatted(feature, detail, OTHER_STORE_ADVICE));
             case THROTTLED, TIMED_OUT, NOT_SENT, UNAVAILABLE ->
                 new Problem(
                         Severity.WARNING,

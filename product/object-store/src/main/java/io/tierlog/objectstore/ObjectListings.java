@@ -14,7 +14,8 @@ public final class ObjectListings {
     /** Returns every key with {@code prefix}, in key order. No call is retried. */
     public static CompletableFuture<List<String>> listKeys(ObjectStore store, String prefix) {
         return listObjects(store, prefix, _ -> true)
-                .thenApply(objects -> objects.stream().map(ObjectSummary::key).toList());
+                .thenApply(objects ->
+                        objects.stream().map(ObjectSummary::key).sorted().toList());
     }
 
     /** Returns the objects with {@code prefix} that satisfy {@code filter}, in key order. No call is retried. */

@@ -2,6 +2,7 @@ package io.tierlog.objectstore;
 
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -56,7 +57,16 @@ public interface ObjectStore extends AutoCloseable {
     /** Fills the remaining bytes of {@code destination} from {@code position} on; a shorter response is a failure. */
     CompletableFuture<Void> getRange(String key, long position, ByteBuffer destination);
 
-    CompletableFuture<ObjectPage> listObjects(String prefix, @Nullable String continuationToken);
+    /** Returns the size of the object, or nothing if {@code key} does not exist. It reads the object, and needs no listing. */
+    CompletableFuture<OptionalLong> findObjectSize(String key);
+
+    default CompletableFuture<ObjectPage> listObjects(String prefix, @Nullable String continuationToken) {
+        return listObjectsAfter(prefix, null, continuationToken);
+    }
+
+    /** Lists the keys above {@code startAfterKey}, so that the store does not scan the delete markers of lower ones. */
+    CompletableFuture<ObjectPage> listObjectsAfter(
+            String prefix, @Nullable String startAfterKey, @Nullable String continuationToken);
 
     /** Deletes up to 1,000 objects and returns the keys that were not deleted. A missing key counts as deleted. */
     CompletableFuture<List<String>> deleteObjects(List<String> keys);

@@ -18,6 +18,8 @@ public final class ObjectStoreException extends IOException {
         ACCESS_DENIED,
         /** The store refused the request's signature, because this machine's clock differs too much from its own. */
         CLOCK_SKEWED,
+        /** The store does not implement the operation, or one of its headers or parameters. */
+        UNSUPPORTED,
         THROTTLED,
         TIMED_OUT,
         /** The call has no effect: the caller's circuit breaker rejected it, because the preceding calls failed. */

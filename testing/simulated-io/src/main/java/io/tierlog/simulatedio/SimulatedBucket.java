@@ -38,6 +38,7 @@ public final class SimulatedBucket {
     private int pageSize = 1000;
     private long nextUploadId;
     private boolean ignoringConditions;
+    private @Nullable String unlistableKey;
 
     SimulatedBucket() {}
 
@@ -117,7 +118,17 @@ public final class SimulatedBucket {
         }
     }
 
-    ObjectPage listObjects(String prefix, @Nullable String continuationToken) {
+    /** Makes a listing that scans {@code key} time out, as one that scans millions of delete markers does. */
+    public void setUnlistableKey(String key) {
+        unlistableKey = key;
+    }
+
+    ObjectPage listObjects(String prefix, @Nullable String continuationToken) throws ObjectStoreException {
+        if (unlistableKey != null
+                && unlistableKey.startsWith(prefix)
+                && (continuationToken == null || continuationToken.compareTo(unlistableKey) < 0)) {
+            throw new ObjectStoreException(Reason.TIMED_OUT, "The listing has reached key=" + unlistableKey, null);
+        }
         List<ObjectSummary> page = new ArrayList<>();
         Map<String, byte[]> tail =
                 continuationToken == null ? objects.tailMap(prefix, true) : objects.tailMap(continuationToken, false);

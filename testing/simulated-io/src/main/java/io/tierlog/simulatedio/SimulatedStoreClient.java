@@ -8,6 +8,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -142,8 +143,19 @@ final class SimulatedStoreClient implements ObjectStore {
     }
 
     @Override
-    public CompletableFuture<ObjectPage> listObjects(String prefix, @Nullable String continuationToken) {
-        return startCall(Operation.LIST, prefix, 0, _ -> createResponse(bucket.listObjects(prefix, continuationToken)));
+    public CompletableFuture<OptionalLong> findObjectSize(String key) {
+        return startCall(Operation.GET, key, 0, _ -> createResponse(OptionalLong.of(bucket.getObject(key).length)))
+                .exceptionallyCompose(error -> ObjectStoreException.hasReason(error, Reason.NOT_FOUND)
+                        ? CompletableFuture.completedFuture(OptionalLong.empty())
+                        : CompletableFuture.failedFuture(error));
+    }
+
+    @Override
+    public CompletableFuture<ObjectPage> listObjectsAfter(
+            String prefix, @Nullable String startAfterKey, @Nullable String continuationToken) {
+        // A continuation token is the last key of its page.
+        String previousKey = continuationToken != null ? continuationToken : startAfterKey;
+        return startCall(Operation.LIST, prefix, 0, _ -> createResponse(bucket.listObjects(prefix, previousKey)));
     }
 
     @Override

@@ -250,9 +250,10 @@ final class ClusterStartCommand extends BaseCommand {
                 NodeConfig.Store.parse(storeSettings).withDefaultRegion(region),
                 EnvironmentVariableCredentialsProvider.create());
         try (ObjectStore store = new S3ObjectStore(config, new Metrics())) {
-            List<BucketCheck.Problem> problems = BucketCheck.findProblems(store, "launcher-" + layout.basePort());
+            List<BucketCheck.Problem> problems = BucketCheck.findProblems(
+                    store, "launcher-" + layout.basePort(), NodeConfig.parseRemoteAckDefault(settings));
             problems.forEach(problem -> printMessage("Bucket check: " + problem.message()));
-            if (problems.stream().anyMatch(problem -> problem.severity() == BucketCheck.Severity.ERROR)) {
+            if (problems.stream().anyMatch(problem -> problem.severity() != BucketCheck.Severity.WARNING)) {
                 throw new CommandException(
                         "The bucket %s at %s is not usable".formatted(layout.bucket(), layout.s3Endpoint()));
             }

@@ -13,6 +13,7 @@ import java.util.Locale;
 import java.util.concurrent.Callable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 
@@ -42,23 +43,35 @@ public final class ServerCommand implements Callable<Integer> {
         return ForegroundService.runUntilSignal(node);
     }
 
-    /** A problem does not stop the node: it can still replicate and serve local data, and retries the store. */
+    /** Only an unsupported store stops the node. With any other problem it can replicate and serve local data, and retries the store. */
     private static void checkBucket(NodeConfig config) {
+        if (reportProblems(config).stream()
+                .anyMatch(problem -> problem.severity() == BucketCheck.Severity.UNSUPPORTED)) {
+            LOG.error(
+                    "Stopping, because the store of bucket={} is not supported",
+                    config.store().bucket());
+            System.exit(CommandLine.ExitCode.SOFTWARE);
+        }
+    }
+
+    private static List<BucketCheck.Problem> reportProblems(NodeConfig config) {
         try (ObjectStore store = S3ObjectStore.create(config, new Metrics())) {
             String probeName = config.role().name().toLowerCase(Locale.ROOT) + "-" + config.nodeId();
-            List<BucketCheck.Problem> problems = BucketCheck.findProblems(store, probeName);
+            List<BucketCheck.Problem> problems = BucketCheck.findProblems(
+                    store, probeName, config.role() == NodeConfig.Role.CONTROLLER && config.remoteAckDefault());
             if (problems.isEmpty()) {
                 LOG.info(
                         "Bucket check: bucket={} has every required permission and feature",
                         config.store().bucket());
             }
             for (BucketCheck.Problem problem : problems) {
-                if (problem.severity() == BucketCheck.Severity.ERROR) {
+                if (problem.severity() != BucketCheck.Severity.WARNING) {
                     LOG.error("Bucket check: {}", problem.message());
                 } else {
                     LOG.warn("Bucket check: {}", problem.message());
                 }
             }
+            return problems;
         }
     }
 }

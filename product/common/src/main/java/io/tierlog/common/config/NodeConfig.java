@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -84,14 +85,20 @@ public record NodeConfig(
             @Nullable URI endpoint,
             @Nullable String region,
             @Nullable Path caFile,
-            @Nullable String encryption) {
+            @Nullable String encryption,
+            StoreApi api) {
         public static Store parse(Map<String, String> values) {
+            URI endpoint = Settings.STORE_ENDPOINT.findValue(values).orElse(null);
             Store store = new Store(
                     Settings.STORE_BUCKET.getRequiredValue(values),
-                    Settings.STORE_ENDPOINT.findValue(values).orElse(null),
+                    endpoint,
                     Settings.STORE_REGION.findValue(values).orElse(null),
                     Settings.STORE_CA_FILE.findValue(values).orElse(null),
-                    Settings.STORE_SSE.findValue(values).orElse(null));
+                    Settings.STORE_SSE.findValue(values).orElse(null),
+                    Settings.STORE_API
+                            .findValue(values)
+                            .orElse(hasDomain(endpoint, "googleapis.com") ? StoreApi.GCS : StoreApi.S3));
+            store.requireSupport();
             if (store.caFile != null
                     && store.endpoint != null
                     && store.endpoint.getScheme().equals("http")) {
@@ -103,8 +110,37 @@ public record NodeConfig(
 
         /** Returns these settings with {@code defaultRegion}, unless they name a region. */
         public Store withDefaultRegion(@Nullable String defaultRegion) {
-            return region != null ? this : new Store(bucket, endpoint, defaultRegion, caFile, encryption);
+            return region != null ? this : new Store(bucket, endpoint, defaultRegion, caFile, encryption, api);
         }
+
+        private void requireSupport() {
+            if (bucket.endsWith("--x-s3")) {
+                throw new ConfigException(
+                        "Invalid setting store.bucket=%s: a directory bucket (S3 Express One Zone) lists neither in key order nor by key prefix. Use a general purpose bucket"
+                                .formatted(bucket));
+            }
+            if (hasDomain(endpoint, "core.windows.net")) {
+                throw new ConfigException(
+                        "Invalid setting store.endpoint=%s: Azure Storage has no S3 API. Use an S3-compatible store, see docs/installation.md"
+                                .formatted(endpoint));
+            }
+            if (api == StoreApi.GCS && (endpoint == null || encryption != null)) {
+                throw new ConfigException(
+                        "Invalid setting store.api=gcs: it needs store.endpoint, such as https://storage.googleapis.com, and no store.sse, because the bucket's settings select the encryption key");
+            }
+        }
+
+        private static boolean hasDomain(@Nullable URI endpoint, String domain) {
+            return endpoint != null
+                    && endpoint.getHost().toLowerCase(Locale.ROOT).endsWith("." + domain);
+        }
+    }
+
+    /** The headers and the signature of the requests to the store. */
+    public enum StoreApi {
+        S3,
+        /** The XML API of Google Cloud Storage. */
+        GCS
     }
 
     /** The {@code scrub.*} settings. */
@@ -124,6 +160,11 @@ public record NodeConfig(
         Map<String, String> values = file == null ? new TreeMap<>() : ConfigSources.readFile(file);
         values.putAll(ConfigSources.readEnvironment(environment));
         return parse(values);
+    }
+
+    /** Returns the value of {@code default.remote.ack.enable} in {@code values}. */
+    public static boolean parseRemoteAckDefault(Map<String, String> values) {
+        return Settings.REMOTE_ACK_DEFAULT.findValue(values).orElse(true);
     }
 
     /** Parses settings by key. A blank value stands for the default. */
@@ -169,7 +210,7 @@ public record NodeConfig(
                 Settings.SHARD_COUNT.findValue(values).orElseGet(NodeConfig::computeDefaultShardCount),
                 Settings.PRODUCER_ID_EXPIRATION.findValue(values).orElse(Duration.ofDays(7)),
                 Settings.DELETION_DELAY.findValue(values).orElse(Duration.ofHours(24)),
-                Settings.REMOTE_ACK_DEFAULT.findValue(values).orElse(true),
+                parseRemoteAckDefault(values),
                 Settings.OFFSETS_RETENTION.findValue(values).orElse(Duration.ofDays(400)),
                 Settings.MAX_TRANSACTION_TIMEOUT.findValue(values).orElse(Duration.ofHours(1)),
                 Settings.AUTO_CREATE_TOPICS.findValue(values).orElse(false));

@@ -38,6 +38,7 @@ final class Settings {
             createTextSetting("store.region", "[\\w-]+", "a region name such as us-east-1");
     static final Setting<Path> STORE_CA_FILE = createPathSetting("store.ca.file");
     static final Setting<String> STORE_SSE = new Setting<>("store.sse", Settings::parseEncryption);
+    static final Setting<NodeConfig.StoreApi> STORE_API = new Setting<>("store.api", Settings::parseStoreApi);
     static final Setting<Long> LOCAL_CAPACITY_BYTES =
             new Setting<>("local.capacity.bytes", value -> parsePositiveNumber(value, Long.MAX_VALUE));
     static final Setting<Integer> SHARD_COUNT = createIntegerSetting("shard.count", 256);
@@ -103,6 +104,7 @@ final class Settings {
             STORE_REGION,
             STORE_CA_FILE,
             STORE_SSE,
+            STORE_API,
             LOCAL_CAPACITY_BYTES,
             SCRUB_BYTES_PER_SECOND,
             SCRUB_INTERVAL,
@@ -220,6 +222,13 @@ final class Settings {
                 .filter(value::equalsIgnoreCase)
                 .findFirst()
                 .orElseThrow(() -> new IllegalArgumentException("expected AES256, aws:kms or aws:kms:dsse"));
+    }
+
+    private static NodeConfig.StoreApi parseStoreApi(String value) {
+        return Stream.of(NodeConfig.StoreApi.values())
+                .filter(api -> api.name().equalsIgnoreCase(value))
+                .findFirst()
+                .orElseThrow(() -> new IllegalArgumentException("expected s3 or gcs"));
     }
 
     private static URI parseStoreEndpoint(String value) {

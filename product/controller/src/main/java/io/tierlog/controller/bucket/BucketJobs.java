@@ -144,7 +144,7 @@ public final class BucketJobs {
     /** Completes on the loop if the bucket is the cluster's. */
     private CompletableFuture<MetadataListing> checkBucket() {
         CompletableFuture<MetadataListing> check = new CompletableFuture<>();
-        generationCheck.checkGeneration(check::complete, check::completeExceptionally);
+        generationCheck.checkGenerationPromptly(check::complete, check::completeExceptionally);
         return check;
     }
 

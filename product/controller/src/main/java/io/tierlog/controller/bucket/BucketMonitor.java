@@ -19,7 +19,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Lists the cluster's metadata periodically, also while nothing changes. That notices a store which refuses this
- * controller, and shows a restore that the cluster is running. It also scrubs the snapshots that a restore would use.
+ * controller, and shows a restore that the cluster is running. It also scrubs the snapshots that a restore would use,
+ * and keeps the pointer to the newest one.
  */
 public final class BucketMonitor {
     /** The time within which the active controller deletes a probe, without the duration of its store calls. */
@@ -56,6 +57,22 @@ public final class BucketMonitor {
     void start() {
         loop.schedule(LISTING_INTERVAL, this::listMetadata);
         loop.schedule(MIN_SCRUB_INTERVAL, this::scrubSnapshots);
+        schedulePointerUpdate(null);
+    }
+
+    /** Some stores allow only one write of a key in a second, so not every snapshot gets into the pointer. */
+    private void schedulePointerUpdate(@Nullable SnapshotId writtenId) {
+        loop.schedule(LISTING_INTERVAL, () -> {
+            List<SnapshotId> snapshots = publisher.getVerifiedSnapshots();
+            if (snapshots.isEmpty() || snapshots.getLast().equals(writtenId)) {
+                schedulePointerUpdate(writtenId);
+            } else {
+                loop.handleCompletion(
+                        new MetadataBucket(store).writePointer(snapshots.getLast()),
+                        _ -> schedulePointerUpdate(snapshots.getLast()),
+                        _ -> schedulePointerUpdate(null));
+            }
+        });
     }
 
     /** Returns why the last listing failed, or null. */

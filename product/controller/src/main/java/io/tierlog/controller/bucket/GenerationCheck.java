@@ -1,13 +1,17 @@
 package io.tierlog.controller.bucket;
 
 import io.tierlog.common.io.EventLoop;
+import io.tierlog.common.io.Futures;
+import io.tierlog.common.io.Timer;
 import io.tierlog.metadata.MetadataImage;
 import io.tierlog.objectformat.MetadataListing;
 import io.tierlog.objectformat.SnapshotId;
 import io.tierlog.objectstore.ObjectStore;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.Objects;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -16,6 +20,8 @@ import org.jspecify.annotations.Nullable;
  * quorum or after the quorum has lost entries. Owned by the loop of one leadership.
  */
 final class GenerationCheck {
+    private static final Duration LISTING_TIMEOUT = Duration.ofSeconds(1);
+
     private final EventLoop loop;
     private final MetadataBucket bucket;
     private final BucketJobs.Host host;
@@ -35,10 +41,37 @@ final class GenerationCheck {
      * has been replaced by a restore or has lost entries, the controller halts.
      */
     void checkGeneration(Consumer<MetadataListing> onCurrent, Consumer<Throwable> onFailure) {
+        checkListing(bucket.listCluster(host.getImage().clusterId()), onCurrent, onFailure);
+    }
+
+    /**
+     * As {@link #checkGeneration}, for the work that starts and elections wait for: beside a slow listing, it reads single keys.
+     * {@code onCurrent} may therefore get only one snapshot, and no probe.
+     */
+    void checkGenerationPromptly(Consumer<MetadataListing> onCurrent, Consumer<Throwable> onFailure) {
+        MetadataImage image = host.getImage();
+        CompletableFuture<MetadataListing> result = new CompletableFuture<>();
+        Timer timer = loop.schedule(LISTING_TIMEOUT, () -> {
+            UUID bucketId = image.bucketId();
+            if (bucketId != null) {
+                // If these reads fail, the listing decides.
+                bucket.readWithoutListing(image.clusterId(), image.generation(), bucketId)
+                        .thenAccept(listing -> listing.ifPresent(result::complete));
+            }
+        });
+        Futures.forwardOutcome(bucket.listCluster(image.clusterId()), result);
+        loop.handleCompletion(result, _ -> timer.cancel(), _ -> timer.cancel());
+        checkListing(result, onCurrent, onFailure);
+    }
+
+    private void checkListing(
+            CompletableFuture<MetadataListing> pendingListing,
+            Consumer<MetadataListing> onCurrent,
+            Consumer<Throwable> onFailure) {
         // A listing that began before the marker was committed can lack it.
         UUID bucketId = host.getImage().bucketId();
         loop.handleCompletion(
-                bucket.listCluster(host.getImage().clusterId()),
+                pendingListing,
                 listing -> {
                     MetadataImage image = host.getImage();
                     SnapshotId newest = listing.snapshots().isEmpty()

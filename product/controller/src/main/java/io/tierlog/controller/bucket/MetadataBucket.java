@@ -13,6 +13,8 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 
@@ -37,6 +39,35 @@ public final class MetadataBucket {
     public CompletableFuture<MetadataListing> listCluster(UUID clusterId) {
         return ObjectListings.listKeys(store, MetadataListing.formatPrefix(clusterId))
                 .thenApply(MetadataListing::parseKeys);
+    }
+
+    /**
+     * Reads by key what a listing would show to the quorum of {@code generation}: its marker, the next claim, and the snapshot of the
+     * pointer, which can be seconds behind. Returns nothing unless the marker and a pointer of that generation or a later one exist.
+     */
+    CompletableFuture<Optional<MetadataListing>> readWithoutListing(UUID clusterId, int generation, UUID bucketId) {
+        CompletableFuture<OptionalLong> marker =
+                store.findObjectSize(MetadataListing.formatMarkerKey(clusterId, bucketId));
+        CompletableFuture<OptionalLong> claim =
+                store.findObjectSize(MetadataListing.formatClaimKey(clusterId, generation + 1));
+        CompletableFuture<SnapshotId> pointer = new StoreReader(store)
+                .readObject(
+                        MetadataListing.formatPointerKey(clusterId),
+                        response -> SnapshotId.decodePointer(clusterId, ByteBufUtil.getBytes(response)));
+        return CompletableFuture.allOf(marker, claim, pointer)
+                .thenApply(_ -> Optional.of(pointer.resultNow())
+                        .filter(snapshot -> marker.resultNow().isPresent() && snapshot.generation() >= generation)
+                        .map(snapshot -> new MetadataListing(
+                                Math.max(
+                                        snapshot.generation(),
+                                        claim.resultNow().isPresent() ? generation + 1 : generation),
+                                List.of(snapshot),
+                                List.of(bucketId),
+                                List.of())));
+    }
+
+    CompletableFuture<Void> writePointer(SnapshotId id) {
+        return store.putObject(MetadataListing.formatPointerKey(id.clusterId()), ByteBuffer.wrap(id.encodePointer()));
     }
 
     /** Reads and verifies one snapshot; damage fails the future with {@link CorruptDataException}. */

@@ -2,6 +2,7 @@ package io.tierlog.controller.bucket;
 
 import static io.tierlog.objectformat.TailPosition.WINDOW_SIZE;
 
+import io.tierlog.common.Backoff;
 import io.tierlog.common.format.CorruptDataException;
 import io.tierlog.common.io.EventLoop;
 import io.tierlog.metadata.TailExtent;
@@ -18,6 +19,7 @@ import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -32,7 +34,7 @@ final class SealAttempt {
         void onProgress();
 
         /**
-         * The listing is complete.
+         * The search for the end is complete.
          *
          * @param objectEndSequence the sequence after the highest object, and at least the trim
          * @param sealSequence where the first whole window of seals above the objects starts, or 0. If it exceeds {@code
@@ -40,7 +42,7 @@ final class SealAttempt {
          */
         void onListed(long objectEndSequence, long sealSequence);
 
-        /** A key was taken after the listing, so another attempt is required. */
+        /** A key was taken after the search, so another attempt is required. */
         void onKeyTaken();
 
         void onSealed(List<TailExtent> extents);
@@ -53,7 +55,7 @@ final class SealAttempt {
 
     private final EventLoop loop;
     private final ObjectStore store;
-    private final String prefix;
+    private final Supplier<Backoff> backoffFactory;
     private final TailKey firstKey;
     private final long extraSealDistance;
     private final @Nullable String unreadableKey;
@@ -71,6 +73,7 @@ final class SealAttempt {
     SealAttempt(
             EventLoop loop,
             ObjectStore store,
+            Supplier<Backoff> backoffFactory,
             UUID clusterId,
             TailStream stream,
             long extraSealDistance,
@@ -78,16 +81,23 @@ final class SealAttempt {
             Listener listener) {
         this.loop = loop;
         this.store = store;
-        this.prefix = TailKey.formatStreamPrefix(clusterId, stream);
+        this.backoffFactory = backoffFactory;
         this.firstKey = new TailKey(clusterId, stream, stream.trimSequence());
         this.extraSealDistance = extraSealDistance;
         this.unreadableKey = unreadableKey;
         this.listener = listener;
-        this.objectEndSequence = stream.trimSequence();
     }
 
     void startAttempt() {
-        listKeys(null);
+        loop.handleCompletion(
+                new StreamEndSearch(loop, store, backoffFactory, firstKey, listener::onProgress).findEnd(),
+                end -> {
+                    objectEndSequence = end.objectEndSequence();
+                    listedBySequence.putAll(end.objectsBySequence());
+                    listener.onListed(objectEndSequence, findSealSequence());
+                    sealWindow();
+                },
+                listener::onFailure);
     }
 
     private long findSealSequence() {
@@ -96,31 +106,6 @@ final class SealAttempt {
                         listAbsentKeys(sequence, sequence + WINDOW_SIZE).isEmpty())
                 .findFirst()
                 .orElse(0L);
-    }
-
-    private void listKeys(@Nullable String continuationToken) {
-        loop.handleCompletion(
-                store.listObjects(prefix, continuationToken),
-                page -> {
-                    for (ObjectStore.ObjectSummary object : page.objects()) {
-                        long sequence = TailKey.parseSequence(object.key());
-                        if (sequence >= firstKey.sequence()) {
-                            listedBySequence.put(sequence, object);
-                            objectEndSequence = object.sizeBytes() > 0 ? sequence + 1 : objectEndSequence;
-                        }
-                    }
-                    listedBySequence
-                            .headMap(objectEndSequence - WINDOW_SIZE - 1)
-                            .clear();
-                    listener.onProgress();
-                    if (page.continuationToken() != null) {
-                        listKeys(page.continuationToken());
-                    } else {
-                        listener.onListed(objectEndSequence, findSealSequence());
-                        sealWindow();
-                    }
-                },
-                listener::onFailure);
     }
 
     private void sealWindow() {

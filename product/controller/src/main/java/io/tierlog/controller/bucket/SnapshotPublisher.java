@@ -188,7 +188,7 @@ final class SnapshotPublisher {
             publishing = true;
             publishingSinceNanos = clock.getMonotonicNanos();
         }
-        generationCheck.checkGeneration(this::writeSnapshot, this::retrySnapshot);
+        generationCheck.checkGenerationPromptly(this::writeSnapshot, this::retrySnapshot);
     }
 
     private void writeSnapshot(MetadataListing listing) {

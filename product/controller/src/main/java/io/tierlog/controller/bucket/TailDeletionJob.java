@@ -5,6 +5,7 @@ import io.tierlog.common.io.EventLoop;
 import io.tierlog.metadata.MetadataImage;
 import io.tierlog.metadata.TailStream;
 import io.tierlog.objectformat.TailKey;
+import io.tierlog.objectformat.TailPosition;
 import io.tierlog.objectstore.ObjectStore;
 import java.io.IOException;
 import java.time.Duration;
@@ -26,6 +27,12 @@ final class TailDeletionJob {
     private static final Logger LOG = LoggerFactory.getLogger(TailDeletionJob.class);
     private static final Duration POLL_INTERVAL = Duration.ofSeconds(1);
 
+    /** How often a stream whose trim keeps advancing is swept from its first key, which in a versioned bucket scans every delete marker. */
+    private static final Duration FULL_SWEEP_INTERVAL = Duration.ofMinutes(10);
+
+    /** The start of the latest full sweep, successful or not, and the trim from which the sweeps in between list. */
+    private record Progress(long fullSweepTimeMs, long startSequence) {}
+
     /** The sweeps of a stream below {@code trimSequence}, in cluster time. They are not recorded; a new leader repeats them. */
     private record Sweeps(long trimSequence, long firstTimeMs, long lastTimeMs) {}
 
@@ -38,6 +45,7 @@ final class TailDeletionJob {
     private final Backoff backoff;
     private final LongSupplier publishedIndexSupplier;
     private final Map<Long, Sweeps> sweepsByStreamId = new HashMap<>();
+    private final Map<Long, Progress> progressByStreamId = new HashMap<>();
 
     TailDeletionJob(
             BucketConfig config,
@@ -61,6 +69,7 @@ final class TailDeletionJob {
     void sweepDueStreams() {
         MetadataImage image = host.getImage();
         sweepsByStreamId.keySet().retainAll(image.tail().streams().keySet());
+        progressByStreamId.keySet().retainAll(image.tail().streams().keySet());
         List<TailStream> streams = image.tail().streams().values().stream()
                 .filter(stream -> isDue(stream, image.clusterTimeMs()))
                 .toList();
@@ -105,11 +114,24 @@ final class TailDeletionJob {
 
     private CompletableFuture<Void> sweepStream(MetadataImage image, TailStream stream) {
         long timeMs = image.clusterTimeMs();
+        Sweeps sweeps = sweepsByStreamId.get(stream.streamId());
+        Progress progress = progressByStreamId.get(stream.streamId());
+        boolean isIncremental = progress != null
+                && stream.isWritable()
+                && progress.startSequence() < stream.trimSequence()
+                && timeMs - progress.fullSweepTimeMs() < FULL_SWEEP_INTERVAL.toMillis();
+        // A PUT of the last window below the previous trim may have been in flight during that sweep.
+        long startSequence = isIncremental ? Math.max(0, progress.startSequence() - TailPosition.WINDOW_SIZE) : 0;
+        Progress nextProgress =
+                new Progress(isIncremental ? progress.fullSweepTimeMs() : timeMs, stream.trimSequence());
+        if (!isIncremental) {
+            progressByStreamId.put(stream.streamId(), nextProgress);
+        }
         CompletableFuture<Void> result = new CompletableFuture<>();
         loop.handleCompletion(
-                deleteObjects(TailKey.formatStreamPrefix(image.clusterId(), stream), null, stream.trimSequence()),
+                deleteObjects(new TailKey(image.clusterId(), stream, startSequence), null, stream.trimSequence()),
                 _ -> {
-                    Sweeps sweeps = sweepsByStreamId.get(stream.streamId());
+                    progressByStreamId.put(stream.streamId(), nextProgress);
                     long firstTimeMs = sweeps != null && sweeps.trimSequence() == stream.trimSequence()
                             ? sweeps.firstTimeMs()
                             : timeMs;
@@ -129,27 +151,29 @@ final class TailDeletionJob {
     }
 
     private CompletableFuture<Void> deleteObjects(
-            String prefix, @Nullable String continuationToken, long trimSequence) {
-        return store.listObjects(prefix, continuationToken).thenCompose(page -> {
-            List<String> keys = page.objects().stream()
-                    .filter(object -> object.sizeBytes() > 0)
-                    .map(ObjectStore.ObjectSummary::key)
-                    .filter(key -> TailKey.parseKey(key) != null && TailKey.parseSequence(key) < trimSequence)
-                    .toList();
-            boolean isLastPage = page.continuationToken() == null
-                    || page.objects().stream().anyMatch(object -> TailKey.parseSequence(object.key()) >= trimSequence);
-            return (keys.isEmpty() ? CompletableFuture.completedFuture(keys) : store.deleteObjects(keys))
-                    .thenCompose(failedKeys -> {
-                        metrics.deletedObjectCount().add(keys.size() - failedKeys.size());
-                        if (!failedKeys.isEmpty()) {
-                            return CompletableFuture.failedFuture(
-                                    new IOException("The store did not delete key=" + failedKeys.getFirst()));
-                        }
-                        return isLastPage
-                                ? CompletableFuture.allOf()
-                                : deleteObjects(prefix, page.continuationToken(), trimSequence);
-                    });
-        });
+            TailKey firstKey, @Nullable String continuationToken, long trimSequence) {
+        return store.listObjectsAfter(firstKey.formatStreamPrefix(), firstKey.formatPreviousKey(), continuationToken)
+                .thenCompose(page -> {
+                    List<String> keys = page.objects().stream()
+                            .filter(object -> object.sizeBytes() > 0)
+                            .map(ObjectStore.ObjectSummary::key)
+                            .filter(key -> TailKey.parseKey(key) != null && TailKey.parseSequence(key) < trimSequence)
+                            .toList();
+                    boolean isLastPage = page.continuationToken() == null
+                            || page.objects().stream()
+                                    .anyMatch(object -> TailKey.parseSequence(object.key()) >= trimSequence);
+                    return (keys.isEmpty() ? CompletableFuture.completedFuture(keys) : store.deleteObjects(keys))
+                            .thenCompose(failedKeys -> {
+                                metrics.deletedObjectCount().add(keys.size() - failedKeys.size());
+                                if (!failedKeys.isEmpty()) {
+                                    return CompletableFuture.failedFuture(
+                                            new IOException("The store did not delete key=" + failedKeys.getFirst()));
+                                }
+                                return isLastPage
+                                        ? CompletableFuture.allOf()
+                                        : deleteObjects(firstKey, page.continuationToken(), trimSequence);
+                            });
+                });
     }
 
     private void scheduleRetry(Throwable error) {

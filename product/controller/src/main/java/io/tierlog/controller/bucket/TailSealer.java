@@ -193,12 +193,13 @@ final class TailSealer {
         SealAttempt attempt = new SealAttempt(
                 loop,
                 store,
+                backoffFactory,
                 host.getImage().clusterId(),
                 stream,
                 sealing.extraSealDistance,
                 sealing.unreadableObject == null ? null : sealing.unreadableObject.getKey(),
                 sealing);
-        generationCheck.checkGeneration(
+        generationCheck.checkGenerationPromptly(
                 _ -> {
                     sealing.onProgress();
                     attempt.startAttempt();

@@ -19,7 +19,7 @@ import software.amazon.awssdk.identity.spi.IdentityProviders;
  */
 final class ChecksummedPayloadAuthScheme
         implements AuthScheme<AwsCredentialsIdentity>, HttpSigner<AwsCredentialsIdentity> {
-    private static final String CHECKSUM_HEADER = "x-amz-checksum-crc32c";
+    static final String CHECKSUM_HEADER = "x-amz-checksum-crc32c";
 
     private final AwsV4AuthScheme delegate = AwsV4AuthScheme.create();
 

@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
@@ -47,6 +48,9 @@ final class S3CallExecutor implements AutoCloseable {
     private interface StoreProbe {
         boolean isStoreAnswering() throws IOException;
     }
+
+    private static final Set<String> UNSUPPORTED_ERROR_CODES =
+            Set.of("InvalidRequest", "InvalidArgument", "NotImplemented", "ExcessHeaderValues");
 
     private static final int READ_PROBE_TIMEOUT_DIVISOR = 5;
 
@@ -263,7 +267,7 @@ final class S3CallExecutor implements AutoCloseable {
                 socketTimeout, _ -> S3Clients.createClient(config, trustManagers, socketTimeout));
     }
 
-    private static Reason classifyFailure(Throwable failure) {
+    static Reason classifyFailure(Throwable failure) {
         if (failure instanceof ObjectStoreException classified) {
             return classified.getReason();
         }
@@ -273,14 +277,23 @@ final class S3CallExecutor implements AutoCloseable {
                 case 416 -> Reason.OBJECT_TOO_SHORT;
                 case 401, 403 ->
                     getErrorCode(response).equals("RequestTimeTooSkewed") ? Reason.CLOCK_SKEWED : Reason.ACCESS_DENIED;
+                case 400 ->
+                    UNSUPPORTED_ERROR_CODES.contains(getErrorCode(response))
+                            ? Reason.UNSUPPORTED
+                            : classifyOther(response);
+                case 501 -> Reason.UNSUPPORTED;
                 case 429, 503 -> Reason.THROTTLED;
-                default -> response.isThrottlingException() ? Reason.THROTTLED : Reason.UNAVAILABLE;
+                default -> classifyOther(response);
             };
         }
         if (failure instanceof ApiCallTimeoutException || failure instanceof InterruptedIOException) {
             return Reason.TIMED_OUT;
         }
         return failure.getCause() == null ? Reason.UNAVAILABLE : classifyFailure(failure.getCause());
+    }
+
+    private static Reason classifyOther(S3Exception response) {
+        return response.isThrottlingException() ? Reason.THROTTLED : Reason.UNAVAILABLE;
     }
 
     /** A 404 without S3's code for a missing key or upload may come from a proxy, and proves no absence. */

@@ -56,7 +56,11 @@ public final class S3Clients {
                 .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED)
                 // Older S3-compatible services refuse DeleteObjects without Content-MD5.
                 .addPlugin(LegacyMd5Plugin.create())
-                .putAuthScheme(new ChecksummedPayloadAuthScheme())
+                .putAuthScheme(
+                        switch (config.store().api()) {
+                            case S3 -> new ChecksummedPayloadAuthScheme();
+                            case GCS -> new GoogleAuthScheme();
+                        })
                 .overrideConfiguration(override -> override.retryStrategy(createRetryStrategy()));
         if (config.store().endpoint() != null) {
             builder.endpointOverride(config.store().endpoint()).forcePathStyle(true);

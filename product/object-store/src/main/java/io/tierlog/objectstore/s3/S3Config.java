@@ -36,7 +36,7 @@ public record S3Config(
     /** Returns the configuration of a bucket at {@code endpoint} with fixed credentials. */
     public static S3Config createForEndpoint(URI endpoint, String bucket, String accessKeyId, String secretAccessKey) {
         return new S3Config(
-                new NodeConfig.Store(bucket, endpoint, DEFAULT_ENDPOINT_REGION, null, null),
+                new NodeConfig.Store(bucket, endpoint, DEFAULT_ENDPOINT_REGION, null, null, NodeConfig.StoreApi.S3),
                 StaticCredentialsProvider.create(AwsBasicCredentials.create(accessKeyId, secretAccessKey)));
     }
 
@@ -45,7 +45,14 @@ public record S3Config(
         NodeConfig.Store store = node.store().endpoint() == null
                 ? node.store()
                 : node.store().withDefaultRegion(environment.getOrDefault("AWS_REGION", DEFAULT_ENDPOINT_REGION));
-        return new S3Config(store, DefaultCredentialsProvider.builder().build(), DEFAULT_BASE_TIMEOUT, maxConnections);
+        // A refresh inside a call would delay the acknowledgements that wait for that call.
+        return new S3Config(
+                store,
+                DefaultCredentialsProvider.builder()
+                        .asyncCredentialUpdateEnabled(true)
+                        .build(),
+                DEFAULT_BASE_TIMEOUT,
+                maxConnections);
     }
 
     public S3Config withBaseTimeout(Duration timeout) {

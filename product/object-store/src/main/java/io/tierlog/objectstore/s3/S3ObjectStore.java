@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.Base64;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -120,11 +121,12 @@ public final class S3ObjectStore implements ObjectStore {
 
     @Override
     public CompletableFuture<Void> completeMultipartUpload(MultipartUpload upload, List<UploadedPart> parts) {
+        boolean hasPartChecksums = config.store().api() == NodeConfig.StoreApi.S3;
         List<CompletedPart> completedParts = parts.stream()
                 .map(part -> CompletedPart.builder()
                         .partNumber(part.partNumber())
                         .eTag(part.entityTag())
-                        .checksumCRC32C(encodeChecksum(part.crc32c()))
+                        .checksumCRC32C(hasPartChecksums ? encodeChecksum(part.crc32c()) : null)
                         .build())
                 .toList();
         Duration callTimeout = config.baseTimeout().multipliedBy(COMPLETION_TIMEOUT_FACTOR);
@@ -222,12 +224,40 @@ public final class S3ObjectStore implements ObjectStore {
     }
 
     @Override
-    public CompletableFuture<ObjectPage> listObjects(String prefix, @Nullable String continuationToken) {
+    public CompletableFuture<OptionalLong> findObjectSize(String key) {
+        // The response to a HEAD has no error code, so its 404 may come from a proxy.
+        return executor.submitCall("GetObject", key, config.baseTimeout(), (client, timeout) -> {
+            try {
+                GetObjectResponse response = client.getObject(
+                                request -> request.bucket(bucket)
+                                        .key(key)
+                                        .range("bytes=0-0")
+                                        .overrideConfiguration(timeout),
+                                ResponseTransformer.toBytes())
+                        .response();
+                String contentRange = response.contentRange();
+                return OptionalLong.of(
+                        contentRange == null
+                                ? requireField(response.contentLength(), "Content-Length")
+                                : Long.parseLong(contentRange.substring(contentRange.indexOf('/') + 1)));
+            } catch (S3Exception failure) {
+                return switch (S3CallExecutor.classifyFailure(failure)) {
+                    case NOT_FOUND -> OptionalLong.empty();
+                    case OBJECT_TOO_SHORT -> OptionalLong.of(0);
+                    default -> throw failure;
+                };
+            }
+        });
+    }
+
+    @Override
+    public CompletableFuture<ObjectPage> listObjectsAfter(
+            String prefix, @Nullable String startAfterKey, @Nullable String continuationToken) {
         Duration callTimeout = config.computeTimeout(UNKNOWN_BODY_BYTES);
         return executor.submitCall("ListObjectsV2", prefix, callTimeout, (client, timeout) -> {
-            ObjectPage page = listPage(client, timeout, prefix, continuationToken);
+            ObjectPage page = listPage(client, timeout, prefix, startAfterKey, continuationToken);
             while (page.objects().isEmpty() && page.continuationToken() != null) {
-                page = listPage(client, timeout, prefix, page.continuationToken());
+                page = listPage(client, timeout, prefix, startAfterKey, page.continuationToken());
             }
             return page;
         });
@@ -268,10 +298,15 @@ public final class S3ObjectStore implements ObjectStore {
     }
 
     private ObjectPage listPage(
-            S3Client client, AwsRequestOverrideConfiguration timeout, String prefix, @Nullable String continuationToken)
+            S3Client client,
+            AwsRequestOverrideConfiguration timeout,
+            String prefix,
+            @Nullable String startAfterKey,
+            @Nullable String continuationToken)
             throws IOException {
         ListObjectsV2Response response = client.listObjectsV2(request -> request.bucket(bucket)
                 .prefix(prefix)
+                .startAfter(continuationToken == null ? startAfterKey : null)
                 .continuationToken(continuationToken)
                 .overrideConfiguration(timeout));
         // A response with an empty body must not be taken for an empty bucket.

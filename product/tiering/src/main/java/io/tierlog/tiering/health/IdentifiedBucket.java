@@ -11,6 +11,7 @@ import io.tierlog.objectstore.ObjectStore.UploadedPart;
 import io.tierlog.objectstore.ObjectStoreException;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -18,7 +19,7 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A broker's store, which sends no write before a listing has shown the cluster's marker. Otherwise a broker with another
+ * A broker's store, which sends no write before it has found the cluster's marker. Otherwise a broker with another
  * {@code store.bucket} would commit segments that no other broker can read. Thread-safe.
  */
 public final class IdentifiedBucket implements ObjectStore {
@@ -100,8 +101,14 @@ public final class IdentifiedBucket implements ObjectStore {
     }
 
     @Override
-    public CompletableFuture<ObjectPage> listObjects(String prefix, @Nullable String continuationToken) {
-        return store.listObjects(prefix, continuationToken);
+    public CompletableFuture<OptionalLong> findObjectSize(String key) {
+        return store.findObjectSize(key);
+    }
+
+    @Override
+    public CompletableFuture<ObjectPage> listObjectsAfter(
+            String prefix, @Nullable String startAfterKey, @Nullable String continuationToken) {
+        return store.listObjectsAfter(prefix, startAfterKey, continuationToken);
     }
 
     @Override
@@ -109,7 +116,7 @@ public final class IdentifiedBucket implements ObjectStore {
         store.close();
     }
 
-    /** Concurrent writes share one listing, and a success is final. */
+    /** Concurrent writes share one check, and a success is final. */
     private synchronized CompletableFuture<Void> checkMarker() {
         UUID clusterId = image.clusterId();
         UUID bucketId = image.bucketId();
@@ -117,7 +124,11 @@ public final class IdentifiedBucket implements ObjectStore {
             return rejectWrite("No write is sent before the active controller has marked the cluster's bucket");
         }
         if (check == null || check.isCompletedExceptionally()) {
-            check = ObjectListings.listKeys(store, MetadataListing.formatPrefix(clusterId))
+            String markerKey = MetadataListing.formatMarkerKey(clusterId, bucketId);
+            check = store.findObjectSize(markerKey)
+                    .thenCompose(size -> size.isPresent()
+                            ? CompletableFuture.completedFuture(List.of(markerKey))
+                            : ObjectListings.listKeys(store, MetadataListing.formatPrefix(clusterId)))
                     .handle((keys, error) -> error == null
                             ? requireMarker(keys, clusterId, bucketId)
                             : rejectWrite("Cannot check that store.bucket is the cluster's: "

@@ -251,7 +251,7 @@ final class ObjectCheck {
     private CompletableFuture<Progress> skipUnlessTransient(Throwable error, long nextOffset) {
         boolean isTransient = Futures.unwrapCause(error) instanceof ObjectStoreException failure
                 && switch (failure.getReason()) {
-                    case CLOCK_SKEWED, THROTTLED, TIMED_OUT, NOT_SENT, UNAVAILABLE -> true;
+                    case CLOCK_SKEWED, UNSUPPORTED, THROTTLED, TIMED_OUT, NOT_SENT, UNAVAILABLE -> true;
                     case NOT_FOUND, OBJECT_TOO_SHORT, ACCESS_DENIED, BUCKET_NOT_FOUND -> false;
                 };
         return isTransient

@@ -1,6 +1,7 @@
 package io.tierlog.tiering.tail;
 
 import io.tierlog.common.io.EventLoop;
+import io.tierlog.objectstore.BucketCheck;
 import io.tierlog.objectstore.ObjectStore;
 import io.tierlog.tiering.health.StoreHealth;
 import java.nio.ByteBuffer;
@@ -78,8 +79,9 @@ final class ConditionalWriteCheck {
                     } else if (!failed && !passed) {
                         failed = true;
                         LOG.error(
-                                "The store ignores If-None-Match on key={}; topics with remote.ack.enable=true accept no writes with acks=all. Use a store that enforces it, or set default.remote.ack.enable=false on the controllers, with which acknowledged records can be lost",
-                                key);
+                                "The store ignores If-None-Match on key={}; topics with remote.ack.enable=true accept no writes with acks=all. {}",
+                                key,
+                                BucketCheck.CONDITIONAL_WRITE_ADVICE);
                     }
                 },
                 _ -> runningAttemptCount--);

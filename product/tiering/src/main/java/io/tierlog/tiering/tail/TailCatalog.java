@@ -145,7 +145,7 @@ final class TailCatalog {
             }
             indexesByStreamId.put(stream.streamId(), index);
             Futures.forwardOutcome(
-                    readPages(TailKey.formatStreamPrefix(image.clusterId(), stream), null, stream, index),
+                    readPages(new TailKey(image.clusterId(), stream, stream.trimSequence()), null, stream, index),
                     index.loading);
         }
         loop.handleCompletion(
@@ -160,11 +160,12 @@ final class TailCatalog {
     }
 
     private CompletableFuture<Void> readPages(
-            String prefix, @Nullable String continuationToken, TailStream stream, StreamIndex index) {
+            TailKey firstKey, @Nullable String continuationToken, TailStream stream, StreamIndex index) {
         return Futures.retryOperation(
                         loop,
                         reads.retryPolicy().createBackoff(),
-                        () -> store.listObjects(prefix, continuationToken),
+                        () -> store.listObjectsAfter(
+                                firstKey.formatStreamPrefix(), firstKey.formatPreviousKey(), continuationToken),
                         _ -> true)
                 .thenCompose(page -> {
                     Iterator<ObjectStore.ObjectSummary> objects = page.objects().stream()
@@ -176,7 +177,7 @@ final class TailCatalog {
                     return CompletableFuture.allOf(readers)
                             .thenCompose(_ -> page.continuationToken() == null
                                     ? CompletableFuture.allOf()
-                                    : readPages(prefix, page.continuationToken(), stream, index));
+                                    : readPages(firstKey, page.continuationToken(), stream, index));
                 });
     }
 

@@ -359,9 +359,7 @@ public final class TailUploader {
 
     /** Returns whether the taken {@code key} has the object. Only this process writes anything but a seal under it. */
     private CompletableFuture<Boolean> checkEarlierAttempt(String key) {
-        return health.sendRead(key, () -> store.listObjects(key, null))
-                .thenApply(page ->
-                        page.objects().stream().anyMatch(object -> object.key().equals(key) && object.sizeBytes() > 0));
+        return health.sendRead(key, () -> store.findObjectSize(key)).thenApply(size -> size.orElse(0) > 0);
     }
 
     private void finishAttempt(Attempt attempt, String key, boolean isStored) {

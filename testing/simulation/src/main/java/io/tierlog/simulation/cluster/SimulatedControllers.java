@@ -18,8 +18,10 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Three production controllers on a simulated consensus log. */
 public final class SimulatedControllers {
@@ -121,6 +123,13 @@ public final class SimulatedControllers {
             case 3 -> quorum.setAvailable(false);
             default -> quorum.setUnknownOutcomeProbability(0.3);
         }
+    }
+
+    /** Returns why one of the controllers has halted, if one has. */
+    public Optional<String> findHaltReason() {
+        return controllers.values().stream()
+                .flatMap(controller -> Stream.ofNullable(controller.getHaltReason()))
+                .findFirst();
     }
 
     public void clearFaults() {

@@ -6,6 +6,7 @@ import io.tierlog.common.LogPosition;
 import io.tierlog.common.OffsetRange;
 import io.tierlog.common.PartitionId;
 import io.tierlog.controller.Controller;
+import io.tierlog.controller.bucket.BucketMonitor;
 import io.tierlog.controller.bucket.MetadataBucket;
 import io.tierlog.metadata.MetadataImage;
 import io.tierlog.metadata.Partition;
@@ -217,6 +218,8 @@ class BucketJobsTest {
         assertThat(simulation.await(metadataBucket.listCluster(clusterId)).snapshots())
                 .hasSize(3);
         assertThat(simulation.await(metadataBucket.listClusterIds())).containsExactly(clusterId);
+        // The pointer follows the last snapshot.
+        simulation.runFor(BucketMonitor.LISTING_INTERVAL);
         long putCount = store.getCallCount(StoreCall.Operation.PUT);
         simulation.runFor(Duration.ofMinutes(3));
         assertThat(store.getCallCount(StoreCall.Operation.PUT)).isEqualTo(putCount);

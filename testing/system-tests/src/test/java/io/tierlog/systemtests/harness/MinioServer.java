@@ -64,7 +64,13 @@ public final class MinioServer implements Closeable {
 
     public S3Client createClient() {
         return S3Clients.createClient(new S3Config(
-                new NodeConfig.Store(TestCluster.BUCKET, getEndpoint(), S3Config.DEFAULT_ENDPOINT_REGION, caFile, null),
+                new NodeConfig.Store(
+                        TestCluster.BUCKET,
+                        getEndpoint(),
+                        S3Config.DEFAULT_ENDPOINT_REGION,
+                        caFile,
+                        null,
+                        NodeConfig.StoreApi.S3),
                 TestCluster.createS3Config(getEndpoint()).credentialsProvider()));
     }
 

@@ -65,6 +65,29 @@ abstract class ObjectStoreContract {
     }
 
     @Test
+    void findsTheSizeOfAnObjectAndOfAnEmptyOne() {
+        awaitResult(store.putObject("size/object", ByteBuffer.allocate(100)));
+        awaitResult(store.putObject("size/empty", ByteBuffer.allocate(0)));
+
+        assertThat(awaitResult(store.findObjectSize("size/object"))).hasValue(100);
+        assertThat(awaitResult(store.findObjectSize("size/empty"))).hasValue(0);
+        assertThat(awaitResult(store.findObjectSize("size/missing"))).isEmpty();
+    }
+
+    @Test
+    void listsAfterAKeyThatNeedNotExist() {
+        List.of("after/1", "after/3", "after/5")
+                .forEach(key -> awaitResult(store.putObject(key, ByteBuffer.allocate(1))));
+
+        for (String startAfterKey : List.of("after/1", "after/2")) {
+            assertThat(awaitResult(store.listObjectsAfter("after/", startAfterKey, null))
+                            .objects())
+                    .extracting(ObjectSummary::key)
+                    .containsExactly("after/3", "after/5");
+        }
+    }
+
+    @Test
     void letsExactlyOneConditionalWriteWin() {
         List<Boolean> results = IntStream.range(0, 8)
                 .mapToObj(

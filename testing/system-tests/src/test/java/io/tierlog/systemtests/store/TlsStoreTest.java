@@ -49,7 +49,12 @@ class TlsStoreTest {
                 .contains("Invalid setting store.ca.file=" + emptyFile);
         assertThat(startCluster(minio, otherCaFile, "on").stderr()).contains("store.sse", "expected AES256");
         NodeConfig.Store untrusted = new NodeConfig.Store(
-                TestCluster.BUCKET, minio.getEndpoint(), S3Config.DEFAULT_ENDPOINT_REGION, otherCaFile, null);
+                TestCluster.BUCKET,
+                minio.getEndpoint(),
+                S3Config.DEFAULT_ENDPOINT_REGION,
+                otherCaFile,
+                null,
+                NodeConfig.StoreApi.S3);
         try (ObjectStore store = new S3ObjectStore(
                 new S3Config(
                         untrusted,
