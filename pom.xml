@@ -21,6 +21,7 @@
     <module>product/coordinator</module>
     <module>product/controller</module>
     <module>product/broker</module>
+    <module>product/link</module>
     <module>product/server</module>
     <module>product/local-store</module>
     <module>product/cli</module>
@@ -173,6 +174,11 @@
       <dependency>
         <groupId>io.tierlog</groupId>
         <artifactId>tierlog-broker</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.tierlog</groupId>
+        <artifactId>tierlog-link</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

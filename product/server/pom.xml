@@ -12,7 +12,7 @@
   <dependencies>
     <dependency>
       <groupId>io.tierlog</groupId>
-      <artifactId>tierlog-broker</artifactId>
+      <artifactId>tierlog-link</artifactId>
     </dependency>
     <dependency>
       <groupId>io.tierlog</groupId>

@@ -63,6 +63,13 @@ public interface LogService extends ReadService {
             @Nullable TransactionalWrite transaction,
             AppendCallback callback);
 
+    /**
+     * Appends the verified, consecutive {@code batches} of a link if they start at the end of the log, and releases them. It answers as
+     * for {@code acks=all}.
+     */
+    void importBatches(
+            PartitionId partitionId, int leaderEpoch, ByteBuf batches, int timeoutMs, AppendCallback callback);
+
     /** Makes {@code service} answer the transaction requests that the whole broker receives for the offsets topic. */
     void setTransactionService(TransactionService service);
 

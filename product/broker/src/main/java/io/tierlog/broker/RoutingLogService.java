@@ -142,6 +142,15 @@ final class RoutingLogService implements LogService {
     }
 
     @Override
+    public void importBatches(
+            PartitionId partitionId, int leaderEpoch, ByteBuf batches, int timeoutMs, AppendCallback callback) {
+        ShardLink<AppendQueue> link = appendLinks.get(partitionId.getShardIndex(appendLinks.size()));
+        new AppendOperation(link, partitionId, leaderEpoch, batches, true, false, timeoutMs, null, callback)
+                .markImport()
+                .onValidated();
+    }
+
+    @Override
     public void setTransactionService(TransactionService service) {
         shards.forEach(owner -> owner.getLocalTransactionRequests().setCoordinator(service, shards));
     }

@@ -10,6 +10,7 @@ import io.tierlog.cli.client.TopicCommand;
 import io.tierlog.cli.client.UserCommand;
 import io.tierlog.cli.cluster.ClusterCommand;
 import io.tierlog.cli.demo.DemoCommand;
+import io.tierlog.cli.link.LinkCommand;
 import io.tierlog.cli.node.FormatCommand;
 import io.tierlog.cli.node.ServerCommand;
 import io.tierlog.cli.node.StoreCommand;
@@ -66,6 +67,7 @@ public final class TierlogCommand {
             GroupCommand.class,
             UserCommand.class,
             HoldCommand.class,
+            LinkCommand.class,
             AuditCommand.class,
             AclCommand.class,
             QuotaCommand.class,

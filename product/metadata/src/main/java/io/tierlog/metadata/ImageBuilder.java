@@ -133,6 +133,15 @@ final class ImageBuilder extends ImageComponents {
             case MetadataRecord.DeletionsConfirmed confirmed ->
                 confirmed.deletionIds().forEach(this::confirmDeletion);
             case MetadataRecord.TailRecord change -> tail = tail.applyRecord(change, position.index());
+            case MetadataRecord.LinkChanged(Link link) -> links = links.plus(link.name(), link);
+            case MetadataRecord.LinkDeleted(String name) -> links = links.minus(name);
+            case MetadataRecord.TopicLinkChanged changed ->
+                setTopic(getTopic(changed.topicId()).withLink(changed.link()));
+            case MetadataRecord.ImportStopped(PartitionId partitionId, String reason) -> {
+                Topic topic = getTopic(partitionId.topicId());
+                setTopic(topic.withLink(
+                        Objects.requireNonNull(topic.link()).withStopReason(partitionId.index(), reason)));
+            }
             case MetadataRecord.DeletionEnabled _ -> deletionQueue = deletionQueue.withEnabled(true);
             case MetadataRecord.ScramCredentialChanged changed ->
                 accessControl = accessControl.withCredential(changed.identity(), changed.credential());

@@ -35,6 +35,7 @@ public class ImageComponents {
     public @Nullable RestoreState restoreState;
     public TailStreams tail = TailStreams.EMPTY;
     public AuditLog auditLog = AuditLog.EMPTY;
+    public TreePMap<String, Link> links = TreePMap.empty();
 
     /** Starts with the components of {@link MetadataImage#EMPTY}. */
     public ImageComponents() {}
@@ -61,6 +62,7 @@ public class ImageComponents {
         restoreState = image.restoreState();
         tail = image.tail();
         auditLog = image.auditLog();
+        links = image.links();
     }
 
     public MetadataImage buildImage() {
@@ -85,6 +87,7 @@ public class ImageComponents {
                 committedLogs,
                 restoreState,
                 tail,
-                auditLog);
+                auditLog,
+                links);
     }
 }

@@ -3,12 +3,14 @@ package io.tierlog.metadata;
 import io.tierlog.common.LogPosition;
 import io.tierlog.common.OffsetRange;
 import io.tierlog.common.PartitionId;
+import io.tierlog.common.RequestException;
 import io.tierlog.common.format.FeatureLevels;
 import io.tierlog.metadata.access.AccessControl;
 import java.util.List;
 import java.util.UUID;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
 import org.pcollections.TreePMap;
 
@@ -50,7 +52,8 @@ public record MetadataImage(
         TreePMap<PartitionId, CommittedLog> committedLogs,
         @Nullable RestoreState restoreState,
         TailStreams tail,
-        AuditLog auditLog) {
+        AuditLog auditLog,
+        TreePMap<String, Link> links) {
 
     /** The state before the first entry. */
     public static final MetadataImage EMPTY = new ImageComponents().buildImage();
@@ -85,6 +88,15 @@ public record MetadataImage(
         ImageComponents copy = new ImageComponents(this);
         change.accept(copy);
         return copy.buildImage();
+    }
+
+    /** Throws a {@link RequestException} if no link has {@code name}. */
+    public Link requireLink(String name) {
+        Link link = links.get(name);
+        if (link == null) {
+            throw new RequestException(Errors.RESOURCE_NOT_FOUND, "The link '%s' does not exist".formatted(name));
+        }
+        return link;
     }
 
     public boolean isFormatted() {

@@ -4,7 +4,9 @@ import io.tierlog.common.LogPosition;
 import io.tierlog.common.OffsetRange;
 import io.tierlog.common.PartitionId;
 import io.tierlog.common.format.AddedField;
+import io.tierlog.common.format.Feature;
 import io.tierlog.common.format.FeatureLevels;
+import io.tierlog.common.format.RequiresFeature;
 import io.tierlog.metadata.access.AclEntry;
 import io.tierlog.metadata.access.AuditAction;
 import io.tierlog.metadata.access.QuotaEntity;
@@ -198,6 +200,21 @@ public sealed interface MetadataRecord {
 
     /** Replaces all quotas of {@code entity}. */
     record QuotasChanged(QuotaEntity entity, SortedMap<String, Double> quotas) implements MetadataRecord {}
+
+    /** Creates or replaces a link. */
+    @RequiresFeature(Feature.LINKS)
+    record LinkChanged(Link link) implements MetadataRecord {}
+
+    @RequiresFeature(Feature.LINKS)
+    record LinkDeleted(String name) implements MetadataRecord {}
+
+    /** Sets {@link Topic#link}. */
+    @RequiresFeature(Feature.LINKS)
+    record TopicLinkChanged(UUID topicId, @Nullable TopicLink link) implements MetadataRecord {}
+
+    /** Adds to {@link TopicLink#stopReasons}. */
+    @RequiresFeature(Feature.LINKS)
+    record ImportStopped(PartitionId partitionId, String reason) implements MetadataRecord {}
 
     /** A change of {@link TailStreams}. */
     sealed interface TailRecord extends MetadataRecord {}

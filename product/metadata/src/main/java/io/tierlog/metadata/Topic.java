@@ -1,6 +1,8 @@
 package io.tierlog.metadata;
 
 import io.tierlog.common.format.AddedField;
+import io.tierlog.common.format.Feature;
+import io.tierlog.common.format.RequiresFeature;
 import java.util.List;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
@@ -15,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param minExpiryTimeMs the cluster time until which an undelete of the topic has suspended {@code retention.ms}, or 0. A
  *     deletion raises it to the time of the deletion
  * @param rename null unless the topic was undeleted under another name
+ * @param link null unless a link has created the topic; a rename or the deletion of the link ends that relation
  * @param remoteAckSwitchOffCount how often {@code remote.ack.enable} has changed from true to false
  */
 public record Topic(
@@ -27,7 +30,8 @@ public record Topic(
         @AddedField List<Hold> holds,
         @AddedField long minExpiryTimeMs,
         @AddedField @Nullable TopicRename rename,
-        @AddedField int remoteAckSwitchOffCount) {
+        @AddedField int remoteAckSwitchOffCount,
+        @RequiresFeature(Feature.LINKS) @Nullable TopicLink link) {
     public static final long NOT_DELETED = 0;
     /** The topic that holds consumer groups and their committed offsets. */
     public static final String OFFSETS_TOPIC_NAME = "__consumer_offsets";
@@ -41,7 +45,7 @@ public record Topic(
 
     /** Creates a topic without a pending deletion and without holds. */
     public Topic(UUID topicId, String name, TopicConfig config, List<Partition> partitions) {
-        this(topicId, name, config, partitions, NOT_DELETED, null, List.of(), 0, null, 0);
+        this(topicId, name, config, partitions, NOT_DELETED, null, List.of(), 0, null, 0, null);
     }
 
     public Topic withPartitions(List<Partition> newPartitions) {
@@ -55,7 +59,8 @@ public record Topic(
                 holds,
                 minExpiryTimeMs,
                 rename,
-                remoteAckSwitchOffCount);
+                remoteAckSwitchOffCount,
+                link);
     }
 
     Topic withSettings(String newName, TopicConfig newConfig) {
@@ -69,7 +74,8 @@ public record Topic(
                 holds,
                 minExpiryTimeMs,
                 rename,
-                remoteAckSwitchOffCount + (config.remoteAckEnabled() && !newConfig.remoteAckEnabled() ? 1 : 0));
+                remoteAckSwitchOffCount + (config.remoteAckEnabled() && !newConfig.remoteAckEnabled() ? 1 : 0),
+                link);
     }
 
     Topic withVisibility(String newName, long newPurgeTimeMs) {
@@ -83,7 +89,8 @@ public record Topic(
                 holds,
                 minExpiryTimeMs,
                 rename,
-                remoteAckSwitchOffCount);
+                remoteAckSwitchOffCount,
+                link);
     }
 
     Topic withPreviousRetention(@Nullable PreviousRetention retention) {
@@ -97,7 +104,8 @@ public record Topic(
                 holds,
                 minExpiryTimeMs,
                 rename,
-                remoteAckSwitchOffCount);
+                remoteAckSwitchOffCount,
+                link);
     }
 
     Topic withHolds(List<Hold> newHolds) {
@@ -111,7 +119,8 @@ public record Topic(
                 newHolds,
                 minExpiryTimeMs,
                 rename,
-                remoteAckSwitchOffCount);
+                remoteAckSwitchOffCount,
+                link);
     }
 
     Topic withMinExpiryTimeMs(long timeMs) {
@@ -125,7 +134,8 @@ public record Topic(
                 holds,
                 timeMs,
                 rename,
-                remoteAckSwitchOffCount);
+                remoteAckSwitchOffCount,
+                link);
     }
 
     /** Returns {@link #minExpiryTimeMs} as it would be with {@code newConfig}: a lowered {@code retention.ms} applies at once. */
@@ -147,7 +157,32 @@ public record Topic(
                 holds,
                 minExpiryTimeMs,
                 newRename,
-                remoteAckSwitchOffCount);
+                remoteAckSwitchOffCount,
+                null);
+    }
+
+    Topic withLink(@Nullable TopicLink newLink) {
+        return new Topic(
+                topicId,
+                name,
+                config,
+                partitions,
+                purgeTimeMs,
+                previousRetention,
+                holds,
+                minExpiryTimeMs,
+                rename,
+                remoteAckSwitchOffCount,
+                newLink);
+    }
+
+    public boolean hasLink(String linkName) {
+        return link != null && link.linkName().equals(linkName);
+    }
+
+    /** Returns whether a link's source determines every offset. The topic then skips none, and only the link appends. */
+    public boolean followsSource() {
+        return link != null && link.state() == TopicLink.State.FOLLOWING;
     }
 
     public int getRenameCount() {
@@ -186,7 +221,7 @@ public record Topic(
 
     /** Returns the first held offset of a partition, or {@link Long#MAX_VALUE}. */
     public long findHoldOffset(int partitionIndex) {
-        long offset = Long.MAX_VALUE;
+        long offset = link == null ? Long.MAX_VALUE : link.findHoldOffset(partitionIndex);
         for (Hold hold : holds) {
             offset = Math.min(offset, hold.getStartOffset(partitionIndex));
         }
@@ -201,10 +236,10 @@ public record Topic(
                 isDeleted() || !log.hiddenRanges().isEmpty() ? log.getRetainedStartOffset() : Long.MAX_VALUE);
     }
 
-    /** Returns whether {@code other} has the same settings, visibility and holds, which every replica applies. */
+    /** Returns whether {@code other} has the same settings, visibility, holds and link, which every replica applies. */
     @SuppressWarnings("ReferenceEquality") // Unchanged parts of an image keep their identity.
     public boolean hasSameSettings(Topic other) {
-        return config == other.config && purgeTimeMs == other.purgeTimeMs && holds == other.holds;
+        return config == other.config && purgeTimeMs == other.purgeTimeMs && holds == other.holds && link == other.link;
     }
 
     /** Returns the indexes of the partitions that were replaced or added since {@code previousPartitions}. */

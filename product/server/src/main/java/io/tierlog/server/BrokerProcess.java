@@ -13,11 +13,14 @@ import io.tierlog.common.io.NodeEnvironment;
 import io.tierlog.coordinator.CoordinatorConfig;
 import io.tierlog.coordinator.GroupCoordinator;
 import io.tierlog.coordinator.transaction.TransactionConfig;
+import io.tierlog.link.LinkHost;
+import io.tierlog.link.LinkService;
 import io.tierlog.metadata.access.AccessPolicy;
 import io.tierlog.metadata.wire.AdmissionCheck;
 import io.tierlog.objectstore.ObjectStore;
 import io.tierlog.objectstore.s3.S3ObjectStore;
 import io.tierlog.runtime.http.HttpServer;
+import io.tierlog.runtime.security.ClientSettings;
 import io.tierlog.runtime.security.NodeSecurity;
 import io.tierlog.runtime.system.DirectoryLock;
 import io.tierlog.runtime.system.HeapPages;
@@ -31,11 +34,14 @@ import io.tierlog.server.status.StatusPage;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import org.apache.kafka.clients.CommonClientConfigs;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -117,12 +123,23 @@ public final class BrokerProcess implements AutoCloseable {
                 config.nodeId(),
                 broker.getLogServices(),
                 broker.getControllerClient());
+        Map<String, String> localSettings = new HashMap<>(ClientSettings.createForNode(security.config()));
+        localSettings.put(
+                CommonClientConfigs.BOOTSTRAP_SERVERS_CONFIG,
+                config.advertisedAddress().toString());
+        LinkService links = new LinkService(new LinkHost(
+                config.nodeId(),
+                broker::getImage,
+                broker.getLogServices(),
+                broker.getControllerClient(),
+                localSettings));
         KafkaServer server = new KafkaServer(
                 environment,
                 config,
                 ListenerSecurity.createDefault(security.tls(), policy),
                 broker,
                 coordinator,
+                links,
                 budget);
         try {
             resources.addResource(server.startListener());
@@ -130,6 +147,8 @@ public final class BrokerProcess implements AutoCloseable {
             // The broker is registered, so it hands over even if it cannot listen.
             resources.addResource(() -> handOverLeadership(broker));
         }
+        links.startLinks();
+        resources.addResource(links);
         forwardedRequests.setHandlers(server::createForwardedTable, broker::getImage);
         LogService firstShard = broker.getLogServices().getFirst();
         HeapPages.prefaultUnderLoad(firstShard.getEventLoop(), broker::isBusy);

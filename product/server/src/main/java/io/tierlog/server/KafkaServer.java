@@ -8,6 +8,7 @@ import io.tierlog.common.io.EventLoop;
 import io.tierlog.common.io.NodeEnvironment;
 import io.tierlog.common.io.Worker;
 import io.tierlog.coordinator.GroupCoordinator;
+import io.tierlog.link.LinkService;
 import io.tierlog.server.admin.AlterConfigsHandler;
 import io.tierlog.server.admin.AlterPartitionReassignmentsHandler;
 import io.tierlog.server.admin.CreatePartitionsHandler;
@@ -53,6 +54,7 @@ final class KafkaServer {
     private final ListenerSecurity security;
     private final Broker broker;
     private final GroupCoordinator coordinator;
+    private final LinkService links;
     private final GroupLagMonitor lagMonitor;
     private final ClientFrontend frontend;
     private final DiskUsage diskUsage;
@@ -66,7 +68,9 @@ final class KafkaServer {
             ListenerSecurity security,
             Broker broker,
             GroupCoordinator coordinator,
+            LinkService links,
             ProcessBudget budget) {
+        this.links = links;
         this.environment = environment;
         this.config = config;
         this.security = security;
@@ -180,6 +184,7 @@ final class KafkaServer {
                         metadata,
                         broker.getTiering().getVerifier(),
                         broker.getTiering().getTailUploader()),
+                links,
                 administrationWorker);
     }
 

@@ -50,6 +50,7 @@ class ModuleBoundaryTest {
             "coordinator",
             "controller",
             "broker",
+            "link",
             "server",
             "localstore",
             "cli");

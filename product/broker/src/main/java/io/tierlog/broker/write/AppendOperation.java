@@ -36,6 +36,7 @@ public final class AppendOperation implements Runnable, ValidationScheduler.Task
     private int throttleTimeMs;
     private int waitedTicks;
     private boolean uploadRequired;
+    private boolean isImport;
     private long confirmedOriginalOffset = -1;
     private @Nullable RequestException failure;
     private StageSampler.@Nullable Sample sample;
@@ -111,6 +112,16 @@ public final class AppendOperation implements Runnable, ValidationScheduler.Task
     /** Makes the acknowledgement wait for the bucket, whatever the topic's setting. */
     void requireUpload() {
         uploadRequired = true;
+    }
+
+    /** Declares that the buffer has consecutive batches of a link, with their final offsets. */
+    public AppendOperation markImport() {
+        isImport = true;
+        return this;
+    }
+
+    boolean isImport() {
+        return isImport;
     }
 
     boolean isUploadRequired() {

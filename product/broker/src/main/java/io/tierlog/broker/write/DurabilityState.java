@@ -26,6 +26,7 @@ final class DurabilityState {
 
     private boolean readsAhead;
     private boolean isRestorable;
+    private boolean hasMargin = true;
 
     /** Reads pass the stored end only while that is above this offset. */
     private long readAheadStartOffset;
@@ -84,6 +85,11 @@ final class DurabilityState {
         updateReadLimits();
     }
 
+    /** Sets whether reads may pass the stored end. A topic that follows a link skips no offset, so its reads may not. */
+    void setMarginEnabled(boolean enabled) {
+        hasMargin = enabled;
+    }
+
     void onSynced(long endOffset) {
         syncedEndOffset = endOffset;
     }
@@ -132,7 +138,8 @@ final class DurabilityState {
         }
         long durableEndOffset = readsAhead ? Math.min(storedEndOffset, highWatermark) : highWatermark;
         // A read limit is a batch boundary, so it is the high watermark or the stored end, and nothing between them.
-        boolean isInMargin = isRestorable
+        boolean isInMargin = hasMargin
+                && isRestorable
                 && storedEndOffset > readAheadStartOffset
                 && highWatermark <= storedEndOffset + ReadAhead.MARGIN;
         visibleEndOffset = Math.max(visibleEndOffset, isInMargin ? highWatermark : durableEndOffset);

@@ -4,6 +4,7 @@ import io.tierlog.broker.partition.ServedPartition;
 import io.tierlog.common.LogPosition;
 import io.tierlog.common.RequestException;
 import io.tierlog.metadata.StableOffsets;
+import io.tierlog.metadata.TopicLink;
 import io.tierlog.replication.leader.PartitionLeader;
 import io.tierlog.replication.protocol.EpochHistory;
 import io.tierlog.storage.LocalLog;
@@ -74,6 +75,11 @@ public final class PartitionDurability {
      */
     public CompletableFuture<Void> awaitLatestOffset(boolean readCommitted, int timeoutMs) {
         DurabilityLevel level = DurabilityLevel.selectReadLevel(readCommitted);
+        TopicLink link = partition.getTopic().link();
+        if (link != null && link.state() == TopicLink.State.DRAINING && !readCommitted) {
+            // The link takes this answer for the final end, so it must include the last accepted writes.
+            return awaitOffset(level, log.getEndOffset(), timeoutMs);
+        }
         long inheritedLimit = state.getInheritedLimit(readCommitted);
         long committedLimit = state.getCommittedLimit(readCommitted);
         return committedLimit <= inheritedLimit
@@ -116,6 +122,7 @@ public final class PartitionDurability {
     }
 
     void onMetadataChanged() {
+        state.setMarginEnabled(!partition.getTopic().followsSource());
         state.setReadsAhead(partition.getTopic().readsAheadOfBucket());
         cursor.updateMetadata(
                 partition.getRemoteLog(), partition.getTopic().config().remoteAckEnabled());

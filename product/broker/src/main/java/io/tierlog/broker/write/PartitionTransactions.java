@@ -52,6 +52,7 @@ public final class PartitionTransactions implements TransactionParticipant.Log {
     private final LogTransactions index;
     private final Writer writer;
     private final TransactionParticipant participant;
+    private boolean resolvesTransactions;
 
     PartitionTransactions(
             Clock clock,
@@ -70,11 +71,23 @@ public final class PartitionTransactions implements TransactionParticipant.Log {
         this.writer = writer;
         this.router = router;
         this.participant = new TransactionParticipant(log.getPartitionId(), loop, this, router::getImage, router);
-        participant.resumeTransactions();
+        onMetadataChanged();
+    }
+
+    /** The source of a link ends the transactions that it has begun. Those that are open when the link is deleted get aborted. */
+    void onMetadataChanged() {
+        if (!resolvesTransactions && !partition.getTopic().followsSource()) {
+            resolvesTransactions = true;
+            participant.resumeTransactions();
+        }
     }
 
     public CompletableFuture<TransactionRequest.Response> completeTransaction(Outcome outcome) {
-        return participant.completeTransaction(outcome);
+        // A transaction may list a linked partition, but has no record in it, and its marker would take an offset of
+        // the source.
+        return partition.getTopic().followsSource()
+                ? CompletableFuture.completedFuture(TransactionRequest.Response.DONE)
+                : participant.completeTransaction(outcome);
     }
 
     public CompletableFuture<TransactionRequest.Response> persistTransaction(TransactionRequest.Persist request) {
@@ -109,12 +122,8 @@ public final class PartitionTransactions implements TransactionParticipant.Log {
                     Errors.INVALID_RECORD,
                     "A transactional batch requires a transactional id, a producer id and acks=all");
         }
-        if (index.isFull() && index.findOpenTransaction(producerId) == null) {
-            tiering.closeSegmentBelow(log.getEndOffset());
-            throw new RequestException(
-                    Errors.KAFKA_STORAGE_ERROR,
-                    "The memory for transactions is full: %s has %d open or aborted ones, and begins more after an upload"
-                            .formatted(partition, index.getEntryCount()));
+        if (index.findOpenTransaction(producerId) == null) {
+            requireIndexCapacity();
         }
         ProducerIdentity producer =
                 new ProducerIdentity(producerId, RecordBatches.getProducerEpoch(batch, batch.readerIndex()));
@@ -123,6 +132,17 @@ public final class PartitionTransactions implements TransactionParticipant.Log {
                     producer, write, retry, refusal -> onRefused.accept(translateRefusal(refusal)));
         } catch (RequestException refusal) {
             throw translateRefusal(refusal);
+        }
+    }
+
+    /** Throws a retriable error unless a transaction may begin. */
+    void requireIndexCapacity() {
+        if (index.isFull()) {
+            tiering.closeSegmentBelow(log.getEndOffset());
+            throw new RequestException(
+                    Errors.KAFKA_STORAGE_ERROR,
+                    "The memory for transactions is full: %s has %d open or aborted ones, and begins more after an upload"
+                            .formatted(partition, index.getEntryCount()));
         }
     }
 

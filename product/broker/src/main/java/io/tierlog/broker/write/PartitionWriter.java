@@ -108,7 +108,12 @@ public final class PartitionWriter implements PartitionTransactions.Writer {
             admission.requireMinimumIsr();
         }
         ByteBuf batch = operation.getBatch();
+        if (operation.isImport()) {
+            importBatches(operation);
+            return;
+        }
         boolean isMarker = RecordBatches.isControlBatch(batch, batch.readerIndex());
+        admission.requireWritableTopic(isMarker);
         if (!RecordBatches.isTransactional(batch, batch.readerIndex())) {
             transactions.checkPlainBatch(batch);
         } else if (!isMarker
@@ -170,6 +175,31 @@ public final class PartitionWriter implements PartitionTransactions.Writer {
             sample.onAppended();
             durability.awaitOffset(DurabilityLevel.COMMITTED, log.getEndOffset(), 0, operation.getTimeoutMs(), sample);
         }
+    }
+
+    private void importBatches(AppendOperation operation) {
+        ByteBuf batches = operation.getBatch();
+        long baseOffset = RecordBatches.getBaseOffset(batches, batches.readerIndex());
+        if (!partition.getTopic().followsSource() || baseOffset != log.getEndOffset()) {
+            throw new RequestException(
+                    Errors.OFFSET_NOT_AVAILABLE,
+                    "%s follows no link, or ends at offset=%d instead of %d"
+                            .formatted(partition, log.getEndOffset(), baseOffset));
+        }
+        if (waitsForBucket(operation)) {
+            durability.requireStoreCapacity();
+        }
+        transactions.requireIndexCapacity();
+        long endOffset = RecordBatches.findEndOffset(batches);
+        int delayMs = admission.admitBatch(batches.readableBytes(), endOffset - baseOffset);
+        while (batches.isReadable()) {
+            ByteBuf batch = batches.readSlice(RecordBatches.getSizeBytes(batches, batches.readerIndex()));
+            tiering.prepareAppend(batch.readableBytes());
+            leader.appendBatch(batch);
+            partition.countProducedBytes(batch.readableBytes());
+            appendQueue.countAppend(batch.readableBytes(), RecordBatches.getRecordCount(batch, 0));
+        }
+        operation.setAppended(baseOffset, endOffset, RecordBatches.NO_TIMESTAMP, delayMs);
     }
 
     /** Completes an appended operation when its batch is as durable as its request and its topic demand. */
@@ -246,6 +276,7 @@ public final class PartitionWriter implements PartitionTransactions.Writer {
 
     public void onMetadataChanged() {
         durability.onMetadataChanged();
+        transactions.onMetadataChanged();
         if (!leader.hasMinimumIsr()) {
             durability.failUncommittedWaiters(
                     admission.createSmallIsrException(Errors.NOT_ENOUGH_REPLICAS_AFTER_APPEND));

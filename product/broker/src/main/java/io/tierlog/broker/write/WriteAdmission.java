@@ -4,6 +4,7 @@ import io.tierlog.broker.partition.ServedPartition;
 import io.tierlog.common.RequestException;
 import io.tierlog.common.io.Clock;
 import io.tierlog.metadata.PartitionState;
+import io.tierlog.metadata.TopicLink;
 import io.tierlog.replication.leader.PartitionLeader;
 import io.tierlog.storage.DiskBudget;
 import io.tierlog.storage.LocalLog;
@@ -13,7 +14,7 @@ import java.time.Duration;
 import org.apache.kafka.common.protocol.Errors;
 
 /**
- * Decides whether the leader of one partition accepts a batch now. Every refusal is retriable. Owned by the shard's event
+ * Decides whether the leader of one partition accepts a batch now. Every refusal but that of a link is retriable. Owned by the shard's event
  * loop.
  */
 final class WriteAdmission {
@@ -58,6 +59,26 @@ final class WriteAdmission {
     void requireMinimumIsr() {
         if (!leader.hasMinimumIsr()) {
             throw createSmallIsrException(Errors.NOT_ENOUGH_REPLICAS);
+        }
+    }
+
+    /** Throws if the topic's link excludes the writes of clients. Their open transactions may still end after a reversal. */
+    void requireWritableTopic(boolean isMarker) {
+        TopicLink link = partition.getTopic().link();
+        if (link == null || link.acceptsWrites()) {
+            return;
+        }
+        if (partition.getTopic().followsSource()) {
+            throw new RequestException(
+                    Errors.POLICY_VIOLATION,
+                    "%1$s is read-only while the link '%2$s' copies it; see 'tierlog link promote --name %2$s'"
+                            .formatted(partition, link.linkName()));
+        }
+        if (!isMarker) {
+            throw new RequestException(
+                    Errors.POLICY_VIOLATION,
+                    "%s is read-only, because the link '%s' is reversed; write to its source"
+                            .formatted(partition, link.linkName()));
         }
     }
 

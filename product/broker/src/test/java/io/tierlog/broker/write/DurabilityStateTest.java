@@ -31,6 +31,17 @@ class DurabilityStateTest {
     }
 
     @Test
+    void readsOnlyStoredRecordsUntilTheMarginIsEnabled() {
+        state.setMarginEnabled(false);
+        state.onCommitted(20, 20, 0);
+        state.onStored(11, true);
+        assertThat(state.getEndOffset(VISIBLE)).isEqualTo(11);
+        state.setMarginEnabled(true);
+        state.onStored(12, true);
+        assertThat(state.getEndOffset(VISIBLE)).isEqualTo(20);
+    }
+
+    @Test
     void neitherReadsAheadNorAcknowledgesUntilARestoreWouldFindTheRecords() {
         state.onCommitted(20, 20, 0);
         state.onStored(11, false);

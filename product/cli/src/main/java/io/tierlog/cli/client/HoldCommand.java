@@ -1,6 +1,7 @@
 package io.tierlog.cli.client;
 
 import io.tierlog.cli.support.ClientCommand;
+import io.tierlog.cli.support.DurableChangeCommand;
 import io.tierlog.cli.support.Retries;
 import io.tierlog.cli.support.TextTable;
 import io.tierlog.common.RequestException;
@@ -54,7 +55,7 @@ public final class HoldCommand {
         String name;
 
         @Override
-        void runChange(OperatorClient client) throws Exception {
+        protected void runChange(OperatorClient client) throws Exception {
             Hold hold = resolveHold(client);
             client.sendRequest(new OperatorRequest.CreateHold(topic, hold));
             awaitSnapshot(client, "The hold");

@@ -1,6 +1,7 @@
 package io.tierlog.cli.client;
 
 import io.tierlog.cli.support.ClusterFlusher;
+import io.tierlog.cli.support.DurableChangeCommand;
 import io.tierlog.server.operator.OperatorClient;
 import io.tierlog.server.operator.OperatorRequest;
 import io.tierlog.server.operator.PurgeScope;
@@ -25,7 +26,7 @@ final class PurgeCommand extends DurableChangeCommand {
     String topic;
 
     @Override
-    void runChange(OperatorClient client) throws IOException, InterruptedException {
+    protected void runChange(OperatorClient client) throws IOException, InterruptedException {
         PurgeScope scope = client.sendRequest(new OperatorRequest.PurgeTopic(topic));
         printMessage(
                 "The purge cannot be undone any more. Waiting until the bucket and the brokers have removed the records");

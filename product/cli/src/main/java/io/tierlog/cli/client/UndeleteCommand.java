@@ -1,5 +1,6 @@
 package io.tierlog.cli.client;
 
+import io.tierlog.cli.support.DurableChangeCommand;
 import io.tierlog.metadata.DeletedTopicName;
 import io.tierlog.server.operator.OperatorClient;
 import io.tierlog.server.operator.OperatorRequest;
@@ -32,7 +33,7 @@ final class UndeleteCommand extends DurableChangeCommand {
     String newName;
 
     @Override
-    void runChange(OperatorClient client) throws IOException, InterruptedException {
+    protected void runChange(OperatorClient client) throws IOException, InterruptedException {
         PendingDeletionSummary undone = client.sendRequest(new OperatorRequest.UndeleteTopic(topic, newName));
         awaitSnapshot(client, "The undelete");
         // A broker with older metadata would still tell consumers that the records are out of range.

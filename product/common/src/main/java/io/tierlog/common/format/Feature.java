@@ -5,7 +5,7 @@ import org.apache.kafka.common.protocol.Errors;
 
 /** What the feature levels above the lowest supported one add. Nothing of a feature is stored before the cluster has its level. */
 public enum Feature {
-    /** Reserved for links to other clusters. */
+    /** Links to other clusters. */
     LINKS(5, "Links");
 
     private final int level;

@@ -130,6 +130,18 @@ public final class RecordBatches {
         return buffer.getInt(index + BASE_SEQUENCE_INDEX);
     }
 
+    /** Returns whether a link has copied this batch of records. It then has a producer id but no sequence, which no client may send. */
+    public static boolean isImported(ByteBuf buffer, int index) {
+        return getBaseSequence(buffer, index) < 0 && getProducerId(buffer, index) >= 0;
+    }
+
+    /** Sets the producer's fields, which the batch's CRC covers. */
+    public static void setProducer(ByteBuf buffer, int index, long producerId, int producerEpoch, int baseSequence) {
+        buffer.setLong(index + PRODUCER_ID_INDEX, producerId)
+                .setShort(index + PRODUCER_EPOCH_INDEX, producerEpoch)
+                .setInt(index + BASE_SEQUENCE_INDEX, baseSequence);
+    }
+
     public static int getRecordCount(ByteBuf buffer, int index) {
         return buffer.getInt(index + RECORD_COUNT_INDEX);
     }

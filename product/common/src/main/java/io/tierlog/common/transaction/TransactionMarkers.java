@@ -26,11 +26,16 @@ public final class TransactionMarkers {
         ByteBuf batch = Unpooled.wrappedBuffer(
                 MemoryRecords.withEndTransactionMarker(timestampMs, producerId, producerEpoch, marker)
                         .buffer());
-        batch.setInt(RecordBatches.BASE_SEQUENCE_INDEX, committed ? COMMIT_SEQUENCE : ABORT_SEQUENCE);
+        batch.setInt(RecordBatches.BASE_SEQUENCE_INDEX, selectSequence(committed));
         int coveredBytes = batch.readableBytes() - RecordBatches.ATTRIBUTES_INDEX;
         return batch.setInt(
                 RecordBatches.CRC_INDEX,
                 Checksums.computeCrc32c(batch.nioBuffer(RecordBatches.ATTRIBUTES_INDEX, coveredBytes)));
+    }
+
+    /** Returns the base sequence of a marker. */
+    public static int selectSequence(boolean committed) {
+        return committed ? COMMIT_SEQUENCE : ABORT_SEQUENCE;
     }
 
     /** Returns whether the control batch at {@code index} aborts its transaction. It reads only the header. */

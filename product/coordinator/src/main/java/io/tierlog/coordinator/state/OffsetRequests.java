@@ -12,6 +12,7 @@ import io.tierlog.coordinator.membership.GroupConfig;
 import io.tierlog.coordinator.membership.Membership;
 import io.tierlog.coordinator.membership.StateBudget;
 import io.tierlog.coordinator.participant.ProducerIdentity;
+import io.tierlog.metadata.Link;
 import io.tierlog.metadata.MetadataImage;
 import io.tierlog.metadata.Topic;
 import java.util.ArrayList;
@@ -194,6 +195,9 @@ public final class OffsetRequests {
                     error = topic == null && usesTopicId(requestTopic.topicId())
                             ? Errors.UNKNOWN_TOPIC_ID
                             : Errors.UNKNOWN_TOPIC_OR_PARTITION;
+                } else if (!topic.followsSource() && sender.name().equals(Link.CLIENT_ID)) {
+                    // A delayed copy of the source's offsets must not replace a commit from after the promotion.
+                    error = Errors.POLICY_VIOLATION;
                 } else if (metadata.length() > config.maxOffsetMetadataLength()) {
                     error = Errors.OFFSET_METADATA_TOO_LARGE;
                 } else if (isSuccessor.test(new PartitionId(topic.topicId(), partition.partitionIndex()))) {

@@ -2,11 +2,14 @@ package io.tierlog.metadata.codec;
 
 import io.tierlog.common.PartitionId;
 import io.tierlog.common.format.AddedField;
+import io.tierlog.common.format.Feature;
 import io.tierlog.common.format.FeatureLevels;
+import io.tierlog.common.format.RequiresFeature;
 import io.tierlog.metadata.AuditEvent;
 import io.tierlog.metadata.AuditLog;
 import io.tierlog.metadata.BrokerRegistration;
 import io.tierlog.metadata.DeletionQueue;
+import io.tierlog.metadata.Link;
 import io.tierlog.metadata.MetadataImage;
 import io.tierlog.metadata.MetadataImage.UnpublishedGap;
 import io.tierlog.metadata.MetadataPosition;
@@ -55,7 +58,8 @@ record Snapshot(
         @AddedField @Nullable RestoreState restoreState,
         @AddedField @Nullable TailSnapshot tail,
         @AddedField long nextAuditSequence,
-        @AddedField List<AuditEvent> auditEvents) {
+        @AddedField List<AuditEvent> auditEvents,
+        @RequiresFeature(Feature.LINKS) List<Link> links) {
 
     record PartitionGap(PartitionId partitionId, UnpublishedGap gap) {}
 
@@ -87,7 +91,8 @@ record Snapshot(
                 image.restoreState(),
                 TailSnapshot.fromStreams(image.tail()),
                 image.auditLog().nextSequence(),
-                image.auditLog().events());
+                image.auditLog().events(),
+                List.copyOf(image.links().values()));
     }
 
     MetadataImage toImage() {
@@ -127,7 +132,8 @@ record Snapshot(
                         .collect(TreePMap.toTreePMap(CommittedLogEntry::partitionId, CommittedLogEntry::log)),
                 restoreState,
                 tail == null ? TailStreams.EMPTY : tail.toStreams(),
-                AuditLog.fromEvents(nextAuditSequence, auditEvents));
+                AuditLog.fromEvents(nextAuditSequence, auditEvents),
+                links.stream().collect(TreePMap.toTreePMap(Link::name, link -> link)));
     }
 
     static <K, V, T> List<T> listEntries(Map<K, V> map, BiFunction<K, V, T> factory) {

@@ -4,10 +4,12 @@ import io.tierlog.common.OffsetRange;
 import io.tierlog.common.PartitionId;
 import io.tierlog.metadata.BrokerRegistration;
 import io.tierlog.metadata.Hold;
+import io.tierlog.metadata.Link;
 import io.tierlog.metadata.MetadataImage;
 import io.tierlog.metadata.Partition;
 import io.tierlog.metadata.SettingDescription;
 import io.tierlog.metadata.Topic;
+import io.tierlog.metadata.TopicLink;
 import io.tierlog.metadata.access.AclEntry;
 import io.tierlog.metadata.access.AuditAction;
 import io.tierlog.metadata.access.QuotaEntity;
@@ -111,6 +113,17 @@ final class ChangeDescriber {
                 addDiscard(operation, discard.partitionId(), ((ControllerRequest.DiscardedTail) result).ranges());
             case ControllerRequest.SetBrokerDrained drain -> addBrokerChange(operation, drain.brokerId());
             case ControllerRequest.UnregisterBroker removal -> addBrokerChange(operation, removal.brokerId());
+            case ControllerRequest.CreateLink create ->
+                addLinkChange(operation, create.link().name());
+            case ControllerRequest.DeleteLink delete -> addLinkChange(operation, delete.name());
+            case ControllerRequest.ImportTopic topic ->
+                addTopicChange(
+                        operation,
+                        Objects.requireNonNull(newImage.getTopic(topic.name())).topicId());
+            case ControllerRequest.PromoteTopics promote ->
+                promote.topics().forEach(topic -> addTopicChange(operation, topic.topicId()));
+            case ControllerRequest.ReverseTopics reverse ->
+                reverse.topicIds().forEach(topicId -> addTopicChange(operation, topicId));
             case ControllerRequest.FinalizeUpgrade _ ->
                 addChange(operation, "cluster", image -> "featureLevel=" + image.featureLevel());
             case ControllerRequest.EnableDeletion _ ->
@@ -174,6 +187,10 @@ final class ChangeDescriber {
         properties.put("id", topic.topicId().toString());
         properties.put("state", topic.isDeleted() ? "deleted" : "visible");
         properties.put("partitions", Integer.toString(topic.partitions().size()));
+        TopicLink link = topic.link();
+        if (link != null) {
+            properties.put("link", "%s (%s)".formatted(link.linkName(), link.state()));
+        }
         long hiddenCount = topic.partitions().stream()
                 .mapToLong(Partition::countHiddenOffsets)
                 .sum();
@@ -190,6 +207,21 @@ final class ChangeDescriber {
             }
         }
         return properties;
+    }
+
+    /** Omits the client settings, which hold credentials. */
+    private void addLinkChange(String operation, String name) {
+        addChange(operation, "link:" + name, image -> {
+            Link link = image.links().get(name);
+            return link == null
+                    ? ""
+                    : "source=%s, topics=%s, maxBytesPerSecond=%d, ageFromTimestamps=%s"
+                            .formatted(
+                                    link.source().bootstrapServers(),
+                                    link.topicPattern(),
+                                    link.maxBytesPerSecond(),
+                                    link.ageFromTimestamps());
+        });
     }
 
     private void addHoldChange(String operation, UUID topicId, String holdName) {

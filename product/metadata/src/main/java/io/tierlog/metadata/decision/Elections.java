@@ -292,7 +292,9 @@ final class Elections {
         } else {
             change.electLeader(winner.brokerId());
             if (entry.requireTopic(change.getPartitionId().topicId()).readsAheadOfBucket()) {
-                change.skipReadAhead(checks.findStoredEnd(change));
+                if (!entry.requireTopic(change.getPartitionId().topicId()).followsSource()) {
+                    change.skipReadAhead(checks.findStoredEnd(change));
+                }
                 // The winner's disk may have another history than the replicas that kept running.
                 change.markAllRestarted();
             }

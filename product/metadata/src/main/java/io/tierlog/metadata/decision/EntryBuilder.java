@@ -45,6 +45,7 @@ public final class EntryBuilder {
     private final AccessDecisions access;
     private final TailDecisions tail;
     private final UpgradeDecisions upgrades;
+    private final LinkDecisions links;
 
     public EntryBuilder(MetadataImage image, DecisionInputs inputs) {
         entry = new PendingEntry(image, inputs);
@@ -63,6 +64,7 @@ public final class EntryBuilder {
         access = new AccessDecisions(entry);
         tail = new TailDecisions(entry);
         upgrades = new UpgradeDecisions(entry);
+        links = new LinkDecisions(entry, topics, recovery);
     }
 
     public TailDecisions getTailDecisions() {
@@ -262,7 +264,7 @@ public final class EntryBuilder {
             }
             case ControllerRequest.RecordActions actions -> audit.recordActions(actions.actions());
             case ControllerRequest.CreateTopic create -> {
-                return topics.createTopic(create);
+                return topics.createTopic(create, List.of());
             }
             case ControllerRequest.RegisterTailStream register -> {
                 return tail.registerStream(register);
@@ -339,7 +341,8 @@ public final class EntryBuilder {
                 int previousCount =
                         entry.requireTopic(create.topicId()).partitions().size();
                 recovery.requireKnownPartitionCount(create.topicId());
-                topics.createPartitions(create);
+                LinkDecisions.requireOwnPartitionCount(entry.requireTopic(create.topicId()));
+                topics.createPartitions(create, List.of());
                 recovery.skipOffsetsOfLostPartitions(create.topicId(), previousCount);
             }
             case ControllerRequest.AlterTopicSettings alter -> topics.alterSettings(alter);
@@ -357,6 +360,12 @@ public final class EntryBuilder {
             }
             case ControllerRequest.CreateHold create -> holds.createHold(create.topicId(), create.hold());
             case ControllerRequest.DeleteHold delete -> holds.deleteHold(delete.name());
+            case ControllerRequest.CreateLink create -> links.createLink(create);
+            case ControllerRequest.DeleteLink delete -> links.deleteLink(delete.name());
+            case ControllerRequest.ImportTopic topic -> links.importTopic(topic);
+            case ControllerRequest.StopImport stop -> links.stopImport(stop.partitionId(), stop.reason());
+            case ControllerRequest.PromoteTopics promote -> links.promoteTopics(promote);
+            case ControllerRequest.ReverseTopics reverse -> links.reverseTopics(reverse);
             case ControllerRequest.EnableDeletion _ -> entry.addRecord(new MetadataRecord.DeletionEnabled());
             case ControllerRequest.AlterScramCredential alter ->
                 access.alterCredential(alter.identity(), alter.credential());

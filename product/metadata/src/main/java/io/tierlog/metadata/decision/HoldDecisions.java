@@ -5,6 +5,7 @@ import io.tierlog.metadata.Hold;
 import io.tierlog.metadata.MetadataLimits;
 import io.tierlog.metadata.MetadataRecord;
 import io.tierlog.metadata.Topic;
+import io.tierlog.metadata.TopicLink;
 import java.util.List;
 import java.util.UUID;
 import java.util.regex.Pattern;
@@ -27,6 +28,13 @@ final class HoldDecisions {
 
     /** Throws if a hold covers an offset of the partition below {@code endOffset}. */
     static void requireNoHoldBelow(Topic topic, int partitionIndex, long endOffset) {
+        TopicLink link = topic.link();
+        if (link != null && link.findHoldOffset(partitionIndex) < endOffset) {
+            throw new RequestException(
+                    Errors.POLICY_VIOLATION,
+                    "The link '%s' keeps the records of %s-%d until it has copied them to its source"
+                            .formatted(link.linkName(), topic.name(), partitionIndex));
+        }
         for (Hold hold : topic.holds()) {
             if (hold.getStartOffset(partitionIndex) < endOffset) {
                 throw new RequestException(

@@ -114,7 +114,10 @@ final class RecoveryDecisions {
         }
         RemoteLog log = partition.remoteLog();
         long uploadEndOffset = DetachedSegments.findUploadEndOffset(log, copies.findReplayEndOffset());
-        OffsetRange gap = OffsetReservations.planGap(log, copies.findGapStartOffset());
+        // A link copies the lost records again, to their offsets.
+        OffsetRange gap = entry.requireTopic(partitionId.topicId()).followsSource()
+                ? new OffsetRange(copies.findGapStartOffset(), copies.findGapStartOffset())
+                : OffsetReservations.planGap(log, copies.findGapStartOffset());
         int brokerId = copies.copies().getFirst().brokerId();
         if (uploadEndOffset == log.endOffset()) {
             continueRecovery(partitionId, brokerId, gap.endOffset());
@@ -232,9 +235,12 @@ final class RecoveryDecisions {
 
     private void recordGap(PartitionId partitionId, long endOffset) {
         long startOffset = entry.requirePartition(partitionId).remoteLog().endOffset();
-        entry.addRecord(new MetadataRecord.GapRecorded(partitionId, new OffsetRange(startOffset, endOffset), false));
-        entry.addRecord(
-                new MetadataRecord.OffsetsReserved(partitionId, endOffset + RemoteLog.MIN_RESERVED_OFFSET_COUNT));
+        if (!entry.requireTopic(partitionId.topicId()).followsSource()) {
+            entry.addRecord(
+                    new MetadataRecord.GapRecorded(partitionId, new OffsetRange(startOffset, endOffset), false));
+            entry.addRecord(
+                    new MetadataRecord.OffsetsReserved(partitionId, endOffset + RemoteLog.MIN_RESERVED_OFFSET_COUNT));
+        }
         PartitionChange change = new PartitionChange(partitionId, entry.requirePartition(partitionId));
         change.abandonTail();
         elections.completeChange(change);

@@ -18,6 +18,7 @@ import io.tierlog.metadata.rpc.ControllerRequest.AlterTopicSettings;
 import io.tierlog.metadata.rpc.ControllerRequest.CreatePartitions;
 import io.tierlog.metadata.rpc.ControllerRequest.CreateTopic;
 import io.tierlog.metadata.rpc.ControllerRequest.CreatedTopic;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -48,7 +49,8 @@ final class TopicDecisions {
         this.settingsBudget = new TopicSettingsBudget(entry);
     }
 
-    CreatedTopic createTopic(CreateTopic request) {
+    /** {@code firstOffsets} is empty unless the source of a link determines where each partition starts. */
+    CreatedTopic createTopic(CreateTopic request, List<Long> firstOffsets) {
         entry.requireFreeTopicName(request.name());
         TopicConfig config = TopicConfig.parseSettings(request.settings());
         List<List<Integer>> assignments = request.assignments();
@@ -77,12 +79,13 @@ final class TopicDecisions {
         settingsBudget.applyChange(null, config, request.validateOnly(), () -> {
             deletions.recordNameReuse(request.name());
             entry.addRecord(new MetadataRecord.TopicChanged(topicId, request.name(), config));
-            addPartitions(partitions);
+            addPartitions(partitions, firstOffsets);
         });
         return new CreatedTopic(topicId, partitionCount, replicationFactor, config.explicitSettings());
     }
 
-    void createPartitions(CreatePartitions request) {
+    /** {@code firstOffsets} belongs to the added partitions, as in {@link #createTopic}. */
+    void createPartitions(CreatePartitions request, List<Long> firstOffsets) {
         Topic topic = entry.requireVisibleTopic(request.topicId());
         if (topic.getPolicy().internal()) {
             throw new RequestException(
@@ -100,7 +103,7 @@ final class TopicDecisions {
         MetadataRecord.PartitionsAdded partitions = planPartitions(
                 topic, request.partitionCount() - currentCount, topic.getReplicationFactor(), request.assignments());
         if (!request.validateOnly()) {
-            addPartitions(partitions);
+            addPartitions(partitions, firstOffsets);
         }
     }
 
@@ -192,11 +195,35 @@ final class TopicDecisions {
     }
 
     /** Requires that no partition has changed since {@link #obtainLoad}. */
-    private void addPartitions(MetadataRecord.PartitionsAdded partitions) {
-        entry.addRecord(partitions);
+    private void addPartitions(MetadataRecord.PartitionsAdded partitions, List<Long> firstOffsets) {
+        if (firstOffsets.isEmpty()) {
+            entry.addRecord(partitions);
+        } else {
+            addImportedPartitions(partitions, firstOffsets);
+        }
         ClusterLoad load = Objects.requireNonNull(cachedLoad);
         partitions.states().forEach(state -> load.addPartition(state.replicas()));
         cachedTopics = entry.getImage().topics();
+    }
+
+    /** Adds one record for each run of partitions with the same first offset. */
+    private void addImportedPartitions(MetadataRecord.PartitionsAdded partitions, List<Long> firstOffsets) {
+        TopicConfig config = entry.requireTopic(partitions.topicId()).config();
+        List<PartitionState> states = new ArrayList<>();
+        for (int index = 0; index < firstOffsets.size(); index++) {
+            long firstOffset = firstOffsets.get(index);
+            PartitionState planned = partitions.states().get(index);
+            int resetEpoch = firstOffset == 0 ? LogPosition.NO_EPOCH : planned.leaderEpoch();
+            states.add(createState(planned.replicas(), config, planned.leaderEpoch(), resetEpoch));
+            if (index + 1 == firstOffsets.size() || firstOffsets.get(index + 1) != firstOffset) {
+                entry.addRecord(new MetadataRecord.PartitionsAdded(
+                        partitions.topicId(),
+                        List.copyOf(states),
+                        firstOffset,
+                        firstOffset + RemoteLog.MIN_RESERVED_OFFSET_COUNT));
+                states.clear();
+            }
+        }
     }
 
     private void validateReplicationFactor(int replicationFactor) {

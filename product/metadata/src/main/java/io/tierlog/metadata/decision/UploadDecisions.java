@@ -5,6 +5,7 @@ import io.tierlog.common.PartitionId;
 import io.tierlog.common.RequestException;
 import io.tierlog.metadata.DamagedRanges;
 import io.tierlog.metadata.DeferredDeletion;
+import io.tierlog.metadata.Link;
 import io.tierlog.metadata.MetadataLimits;
 import io.tierlog.metadata.MetadataRecord;
 import io.tierlog.metadata.OpenUpload;
@@ -13,6 +14,7 @@ import io.tierlog.metadata.Partition;
 import io.tierlog.metadata.PartitionState;
 import io.tierlog.metadata.RemoteLog;
 import io.tierlog.metadata.RemoteSegment;
+import io.tierlog.metadata.TopicLink;
 import io.tierlog.metadata.rpc.ControllerRequest;
 import io.tierlog.metadata.rpc.ControllerRequest.AdvanceLogStart;
 import java.time.Duration;
@@ -152,8 +154,8 @@ final class UploadDecisions {
                                     partitionId,
                                     log.getEndPosition()));
         }
-        entry.addRecord(
-                new MetadataRecord.SegmentCommitted(partitionId, segment.withCommitTime(computeCommitTimeMs(log))));
+        entry.addRecord(new MetadataRecord.SegmentCommitted(
+                partitionId, segment.withCommitTime(computeCommitTimeMs(log, findAgeOriginMs(partitionId, segment)))));
         if (log.hasDamage(segment.startOffset(), segment.endOffset())) {
             // The upload replaces a damaged detached segment.
             entry.addRecord(new MetadataRecord.ObjectChecked(
@@ -166,13 +168,26 @@ final class UploadDecisions {
      * times never decrease along a chain, because a page expires by the time of its last entry.
      */
     long computeCommitTimeMs(RemoteLog log) {
-        long timeMs = entry.getCurrentTimeMs();
+        return computeCommitTimeMs(log, entry.getCurrentTimeMs());
+    }
+
+    private static long computeCommitTimeMs(RemoteLog log, long timeMs) {
         if (!log.segments().isEmpty()) {
             return Math.max(timeMs, log.segments().getLast().commitTimeMs());
         }
         return log.pages().isEmpty()
                 ? timeMs
                 : Math.max(timeMs, log.pages().getLast().lastCommitTimeMs());
+    }
+
+    /** Returns the current time, or the newest timestamp of a segment that a link with {@link Link#ageFromTimestamps} has copied. */
+    private long findAgeOriginMs(PartitionId partitionId, RemoteSegment segment) {
+        TopicLink link = entry.requireTopic(partitionId.topicId()).link();
+        boolean usesTimestamp = link != null
+                && segment.maxTimestamp() > 0
+                && link.isImported(partitionId.index(), segment.endOffset())
+                && entry.getImage().requireLink(link.linkName()).ageFromTimestamps();
+        return usesTimestamp ? Math.min(segment.maxTimestamp(), entry.getCurrentTimeMs()) : entry.getCurrentTimeMs();
     }
 
     static boolean continuesChain(RemoteLog log, RemoteSegment segment) {

@@ -18,6 +18,8 @@ public sealed interface ChangedResource {
 
     record Hold(String name) implements ChangedResource {}
 
+    record Link(String name) implements ChangedResource {}
+
     record Broker(int brokerId) implements ChangedResource {}
 
     record User(String name) implements ChangedResource {}

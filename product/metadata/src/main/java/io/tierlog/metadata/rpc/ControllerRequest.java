@@ -5,8 +5,11 @@ import io.tierlog.common.LogPosition;
 import io.tierlog.common.OffsetRange;
 import io.tierlog.common.PartitionId;
 import io.tierlog.common.format.AddedField;
+import io.tierlog.common.format.Feature;
+import io.tierlog.common.format.RequiresFeature;
 import io.tierlog.metadata.CompactionState;
 import io.tierlog.metadata.Hold;
+import io.tierlog.metadata.Link;
 import io.tierlog.metadata.MetadataRecord;
 import io.tierlog.metadata.OpenUpload;
 import io.tierlog.metadata.PageReference;
@@ -14,6 +17,7 @@ import io.tierlog.metadata.RemoteSegment;
 import io.tierlog.metadata.SavedProducers;
 import io.tierlog.metadata.TailExtent;
 import io.tierlog.metadata.TailStream;
+import io.tierlog.metadata.TopicLink;
 import io.tierlog.metadata.access.AclEntry;
 import io.tierlog.metadata.access.AclFilter;
 import io.tierlog.metadata.access.AuditAction;
@@ -411,5 +415,45 @@ public sealed interface ControllerRequest<R> {
      * allowed that, and otherwise the recovery stops.
      */
     record ShortenRecovery(PartitionId partitionId, int leaderEpoch, long endOffset)
+            implements ControllerRequest<Done> {}
+
+    /** Idempotent. With {@code replace}, it changes the options of an existing link to the same cluster. */
+    @RequiresFeature(Feature.LINKS)
+    record CreateLink(Link link, boolean replace) implements ControllerRequest<Done> {}
+
+    /** Removes a link. Its topics keep their records, and become writable. */
+    @RequiresFeature(Feature.LINKS)
+    record DeleteLink(String name) implements ControllerRequest<Done> {}
+
+    /**
+     * Creates the copy of a source topic, or adds its partitions and applies its changed settings. Idempotent.
+     *
+     * @param firstOffsets the source's earliest offset of every partition; a new partition starts there
+     */
+    @RequiresFeature(Feature.LINKS)
+    record ImportTopic(
+            String linkName,
+            String sourceClusterId,
+            String name,
+            UUID sourceTopicId,
+            List<Long> firstOffsets,
+            SortedMap<String, String> settings)
+            implements ControllerRequest<Done> {}
+
+    /** Ends the copy of a partition whose source no longer continues it. Idempotent. */
+    @RequiresFeature(Feature.LINKS)
+    record StopImport(PartitionId partitionId, String reason) implements ControllerRequest<Done> {}
+
+    /** The end offset of each partition of a topic. */
+    @RequiresFeature(Feature.LINKS)
+    record TopicEnd(UUID topicId, List<Long> endOffsets) {}
+
+    /** Makes completely copied topics writable, all or none. Idempotent. */
+    @RequiresFeature(Feature.LINKS)
+    record PromoteTopics(String linkName, List<TopicEnd> topics) implements ControllerRequest<Done> {}
+
+    /** Moves promoted topics to {@code state}, which follows their current one. Idempotent; only the first step uses {@code producerId}. */
+    @RequiresFeature(Feature.LINKS)
+    record ReverseTopics(String linkName, List<UUID> topicIds, TopicLink.State state, long producerId)
             implements ControllerRequest<Done> {}
 }

@@ -158,6 +158,13 @@ public record RequestTraits(
             case DiscardTail discard ->
                 declareChange(discard.validateOnly(), new ChangedResource.Partition(discard.partitionId()));
 
+            case ControllerRequest.CreateLink create ->
+                declareChange(new ChangedResource.Link(create.link().name())).withBarrier(ReplyBarrier.APPLIED);
+            case ControllerRequest.DeleteLink delete ->
+                declareChange(new ChangedResource.Link(delete.name())).withBarrier(ReplyBarrier.APPLIED);
+            case ControllerRequest.PromoteTopics _ -> ADMINISTRATION.withBarrier(ReplyBarrier.APPLIED);
+            case ControllerRequest.ReverseTopics _ -> ADMINISTRATION.withBarrier(ReplyBarrier.REVOKED);
+            case ControllerRequest.ImportTopic _, ControllerRequest.StopImport _ -> ADMINISTRATION;
             case DescribeUpgrade _ -> ADMINISTRATION.withReleaseRefresh();
             case FinalizeUpgrade _ ->
                 declareChange(new ChangedResource.FeatureLevel())

@@ -77,7 +77,7 @@ final class TestCluster {
         } finally {
             LogEntry logEntry = new LogEntry(
                     1, 2, image.position().index(), LogEntry.UNKNOWN_WALL_CLOCK, List.copyOf(entry.getRecords()));
-            byte[] bytes = MetadataCodec.encodeValue(logEntry);
+            byte[] bytes = MetadataCodec.encodeValue(logEntry, entry.getImage().featureLevel());
             lastEntrySizeBytes = bytes.length;
             LogEntry decodedEntry = LogEntry.decodeEntry(bytes);
             assertThat(decodedEntry).isEqualTo(logEntry);
@@ -93,7 +93,7 @@ final class TestCluster {
     }
 
     <R> R sendRequest(ControllerRequest<R> request) {
-        assertThat(MetadataCodec.decodeRequest(MetadataCodec.encodeRequest(request)))
+        assertThat(MetadataCodec.decodeRequest(MetadataCodec.encodeValue(request, image.featureLevel())))
                 .isEqualTo(request);
         R result = commitDecision(entry -> entry.decideRequest(request));
         assertThat(MetadataCodec.decodeResult(MetadataCodec.encodeResult(result, image.featureLevel())))

@@ -19,6 +19,8 @@ import org.apache.kafka.common.requests.RequestHeader;
 public final class OperatorClient {
 
     private static final int CORRELATION_ID = 1;
+    /** For the calls that a broker makes to the source of a link. */
+    private static final int LINK_TIMEOUT_MS = 120_000;
 
     private final AdminClientConfig config;
 
@@ -91,7 +93,14 @@ public final class OperatorClient {
         ByteBuffer encoded = OperatorProtocol.encodeRequest(
                 request, CORRELATION_ID, config.getString(AdminClientConfig.CLIENT_ID_CONFIG));
         Duration timeout = Duration.ofMillis(config.getInt(AdminClientConfig.REQUEST_TIMEOUT_MS_CONFIG))
-                .plusMillis(request instanceof OperatorRequest.Flush flush ? flush.timeoutMs() : 0);
+                .plusMillis(
+                        switch (request) {
+                            case OperatorRequest.Flush flush -> flush.timeoutMs();
+                            case OperatorRequest.CreateLink _,
+                                    OperatorRequest.PromoteLink _,
+                                    OperatorRequest.ReverseLink _ -> LINK_TIMEOUT_MS;
+                            default -> 0;
+                        });
         ByteBuffer response = connector.exchangeFrames(encoded, timeout);
         if (response.remaining() < Integer.BYTES + Short.BYTES || response.getInt() != CORRELATION_ID) {
             throw new IOException("The response is not an operator API response");

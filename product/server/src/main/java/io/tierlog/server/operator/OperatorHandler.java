@@ -5,6 +5,7 @@ import io.tierlog.common.OffsetRange;
 import io.tierlog.common.PartitionId;
 import io.tierlog.common.RequestException;
 import io.tierlog.common.io.Worker;
+import io.tierlog.link.LinkService;
 import io.tierlog.metadata.MetadataImage;
 import io.tierlog.metadata.Topic;
 import io.tierlog.metadata.access.Permissions;
@@ -29,6 +30,7 @@ public final class OperatorHandler implements OperatorDispatcher.Handler {
     private final LogService logService;
     private final DescriptionOperations descriptions;
     private final VerificationOperations verification;
+    private final LinkService links;
     private final Worker worker;
 
     public OperatorHandler(
@@ -37,7 +39,9 @@ public final class OperatorHandler implements OperatorDispatcher.Handler {
             LogService logService,
             DescriptionOperations descriptions,
             VerificationOperations verification,
+            LinkService links,
             Worker worker) {
+        this.links = links;
         this.metadata = metadata;
         this.export = export;
         this.logService = logService;
@@ -123,6 +127,14 @@ public final class OperatorHandler implements OperatorDispatcher.Handler {
                         topic,
                         partitionIndex,
                         partitionId -> new ControllerRequest.DiscardTail(partitionId, validateOnly).withOrigin(origin));
+            case OperatorRequest.CreateLink create -> new LinkOperations(metadata, links, origin).createLink(create);
+            case OperatorRequest.DeleteLink delete -> new LinkOperations(metadata, links, origin).deleteLink(delete);
+            case OperatorRequest.DescribeLinks describe ->
+                new LinkOperations(metadata, links, origin).describeLinks(describe);
+            case OperatorRequest.PromoteLink promote ->
+                new LinkOperations(metadata, links, origin).promoteLink(promote);
+            case OperatorRequest.ReverseLink reverse ->
+                new LinkOperations(metadata, links, origin).reverseLink(reverse);
             case OperatorRequest.ListRetainedFiles list -> export.listFiles(permissions, list);
             case OperatorRequest.ReadRetainedFile read -> export.readChunk(permissions, read);
         };

@@ -2,6 +2,8 @@ package io.tierlog.server.operator;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.tierlog.common.OffsetRange;
+import io.tierlog.link.CutoverStep;
+import io.tierlog.link.LinkReport;
 import io.tierlog.metadata.Hold;
 import io.tierlog.metadata.rpc.ControllerRequest;
 import io.tierlog.metadata.rpc.PartitionCopies;
@@ -155,4 +157,34 @@ public sealed interface OperatorRequest<R> {
     /** Reads the next bytes of a file that {@link ListRetainedFiles} has named. */
     record ReadRetainedFile(String topic, int partitionIndex, String name, long position)
             implements OperatorRequest<RetainedFiles.Chunk> {}
+
+    /** Checks the source, and creates a link or replaces its options. Any broker answers it. {@code clientSettings} hold credentials. */
+    record CreateLink(
+            String name,
+            String sourceBootstrapServers,
+            @Nullable Map<String, String> clientSettings,
+            String topicPattern,
+            long maxBytesPerSecond,
+            boolean ageFromTimestamps,
+            boolean replace)
+            implements OperatorRequest<CreateLink.Result> {
+        /** The source's topics that match. */
+        public record Result(List<String> topics) {}
+
+        @Override
+        public String toString() {
+            return "CreateLink[name=%s]".formatted(name);
+        }
+    }
+
+    record DeleteLink(String name) implements OperatorRequest<Boolean> {}
+
+    /** Describes one link or all, with the progress of the partitions that the answering broker copies. */
+    record DescribeLinks(@Nullable String name) implements OperatorRequest<LinkReport> {}
+
+    /** Makes one attempt to promote one topic of a link, or all. The active broker with the lowest id answers it. */
+    record PromoteLink(String name, @Nullable String topic) implements OperatorRequest<CutoverStep> {}
+
+    /** Like {@link PromoteLink}, for a reversal. */
+    record ReverseLink(String name, @Nullable String topic) implements OperatorRequest<CutoverStep> {}
 }

@@ -14,7 +14,7 @@ final class OperatorRequestScanner {
     /** Every setting of a topic fits. */
     private static final Limits DEFAULT_LIMITS = new Limits(128 << 10, 1024);
 
-    /** For the operations that list every partition of a topic, which require Alter on the cluster. */
+    /** For the operations that list every partition of a topic or hold a trust store, which require Alter on the cluster. */
     private static final Limits PARTITION_LIST_LIMITS = new Limits(2 << 20, 32_768);
 
     private record Limits(int maxBytes, JsonFactory parsers) {
@@ -58,10 +58,11 @@ final class OperatorRequestScanner {
 
     /** Throws if {@code body} exceeds the limits of {@code operation}, or has a string that UTF-8 cannot encode. */
     static void checkBody(Class<?> operation, byte[] body) throws IOException {
-        Limits limits =
-                operation == OperatorRequest.CreateHold.class || operation == OperatorRequest.CompletePurge.class
-                        ? PARTITION_LIST_LIMITS
-                        : DEFAULT_LIMITS;
+        Limits limits = operation == OperatorRequest.CreateHold.class
+                        || operation == OperatorRequest.CompletePurge.class
+                        || operation == OperatorRequest.CreateLink.class
+                ? PARTITION_LIST_LIMITS
+                : DEFAULT_LIMITS;
         if (body.length > limits.maxBytes()) {
             throw new IOException("sizeBytes=%d exceeds the limit of %d".formatted(body.length, limits.maxBytes()));
         }

@@ -100,6 +100,7 @@ public final class AccessRules {
                             "DescribeBroker",
                             "LocateOffset",
                             "ListHolds",
+                            "DescribeLinks",
                             "DescribePlacement" -> AclOperation.DESCRIBE;
                     // That includes verification, which changes nothing but downloads whole histories.
                     default -> AclOperation.ALTER;

@@ -222,7 +222,8 @@ final class DiskLocalLog implements LocalLog, SegmentAccess.ReadableLog, LogOwne
     @Override
     public void appendAsLeader(ByteBuf batch) {
         checkAppendable(batch.readableBytes());
-        if (RecordBatches.hasLogAppendTime(batch, batch.readerIndex())) {
+        if (RecordBatches.hasLogAppendTime(batch, batch.readerIndex())
+                && !RecordBatches.isImported(batch, batch.readerIndex())) {
             BatchValidator.raiseLogAppendTime(batch, state.getProducers().getLastLogAppendTimeMs());
         }
         ledEpoch = state.getLastEpoch();

@@ -142,7 +142,7 @@ public final class ProducerTable {
             lastLogAppendTimeMs = Math.max(lastLogAppendTimeMs, RecordBatches.getMaxTimestamp(batch, index));
         }
         long producerId = RecordBatches.getProducerId(batch, index);
-        if (producerId < 0) {
+        if (producerId < 0 || RecordBatches.isImported(batch, index)) {
             return false;
         }
         if (entryCount == entries.getCapacity()) {

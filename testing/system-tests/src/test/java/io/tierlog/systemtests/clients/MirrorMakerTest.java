@@ -21,7 +21,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
-/** MirrorMaker 2 moves topics, their settings and a group's position from Apache Kafka, as docs/migration.md describes. */
+/** MirrorMaker 2 moves topics, their settings and a group's position from Apache Kafka, as docs/mirrormaker.md describes. */
 @Tag("external")
 class MirrorMakerTest extends ApplicationFixture {
     private static final int KAFKA_PORT_OFFSET = 195;
@@ -54,7 +54,7 @@ class MirrorMakerTest extends ApplicationFixture {
 
     @Override
     ProcessBuilder createInstance(int instanceIndex) throws IOException {
-        String manual = Files.readString(Programs.REPOSITORY_ROOT.resolve("docs/migration.md"));
+        String manual = Files.readString(Programs.REPOSITORY_ROOT.resolve("docs/mirrormaker.md"));
         String documentedProperties = manual.split("```properties\n", -1)[1].split("```", -1)[0];
         return createProcess(
                 "org.apache.kafka.connect.mirror.MirrorMaker",

@@ -1,8 +1,5 @@
-package io.tierlog.cli.client;
+package io.tierlog.cli.support;
 
-import io.tierlog.cli.support.ClientCommand;
-import io.tierlog.cli.support.CommandException;
-import io.tierlog.cli.support.Retries;
 import io.tierlog.metadata.BrokerRegistration;
 import io.tierlog.server.operator.OperatorClient;
 import io.tierlog.server.operator.OperatorRequest;
@@ -14,18 +11,18 @@ import java.util.Set;
 import picocli.CommandLine.Option;
 
 /** A command that succeeds only once a restore from the bucket would have its change. */
-abstract class DurableChangeCommand extends ClientCommand {
+public abstract class DurableChangeCommand extends ClientCommand {
     @Option(
             names = "--timeout-seconds",
             order = 80,
             paramLabel = "N",
             description = "How long to wait for the bucket and the brokers. Default: ${DEFAULT-VALUE}.")
-    int timeoutSeconds = 300;
+    protected int timeoutSeconds = 300;
 
     private long startNanos;
     private int generation;
 
-    abstract void runChange(OperatorClient client) throws Exception;
+    protected abstract void runChange(OperatorClient client) throws Exception;
 
     @Override
     protected final void runCommand() throws Exception {
@@ -36,12 +33,12 @@ abstract class DurableChangeCommand extends ClientCommand {
         runChange(client);
     }
 
-    final Duration getRemainingTime() {
+    protected final Duration getRemainingTime() {
         return Duration.ofSeconds(timeoutSeconds).minusNanos(System.nanoTime() - startNanos);
     }
 
     /** Waits until the metadata snapshots in the bucket have the committed {@code change}, a phrase such as "The hold". */
-    final void awaitSnapshot(OperatorClient client, String change) throws InterruptedException {
+    protected final void awaitSnapshot(OperatorClient client, String change) throws InterruptedException {
         Retries.repeatRequest(
                 getRemainingTime(),
                 change
@@ -57,7 +54,7 @@ abstract class DurableChangeCommand extends ClientCommand {
     }
 
     /** Repeats {@code request} until every broker that is not fenced has accepted it, and returns the ids of the others. */
-    final List<Integer> awaitBrokers(OperatorClient client, OperatorRequest<?> request, String failureMessage)
+    protected final List<Integer> awaitBrokers(OperatorClient client, OperatorRequest<?> request, String failureMessage)
             throws InterruptedException {
         Set<Integer> confirmedIds = new HashSet<>();
         List<Integer> fencedIds = new ArrayList<>();

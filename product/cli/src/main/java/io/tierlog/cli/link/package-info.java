@@ -1,0 +1,4 @@
+@NullMarked
+package io.tierlog.cli.link;
+
+import org.jspecify.annotations.NullMarked;

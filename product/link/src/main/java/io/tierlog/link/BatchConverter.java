@@ -1,0 +1,132 @@
+package io.tierlog.link;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.tierlog.common.format.RecordBatches;
+import io.tierlog.common.transaction.ProducerIds;
+import io.tierlog.common.transaction.TransactionMarkers;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.record.TimestampType;
+import org.apache.kafka.common.record.internal.ControlRecordType;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.MemoryRecordsBuilder;
+import org.apache.kafka.common.record.internal.Record;
+import org.apache.kafka.common.record.internal.RecordBatch;
+
+/**
+ * Turns the batches of one fetch into ones that continue a local log without a hole. Records keep their bytes. Producer ids move to
+ * a range of their own, and offsets without a record get empty batches.
+ */
+final class BatchConverter {
+    /** The size from which a buffer takes no further batch. A shard appends one buffer in one task. */
+    private static final int BUFFER_BYTES = 256 << 10;
+
+    private final List<ByteBuf> buffers = new ArrayList<>();
+    private long endOffset;
+    private int remainingBytes;
+
+    private BatchConverter(long startOffset, int sizeBytes) {
+        this.endOffset = startOffset;
+        this.remainingBytes = sizeBytes;
+    }
+
+    /**
+     * Returns unpooled buffers of consecutive batches from {@code startOffset} on.
+     *
+     * @throws KafkaException if a batch is corrupt or too large
+     */
+    static List<ByteBuf> convertBatches(MemoryRecords records, long startOffset) {
+        BatchConverter converter = new BatchConverter(startOffset, records.sizeInBytes());
+        ByteBuf bytes = Unpooled.wrappedBuffer(records.buffer());
+        for (RecordBatch batch : records.batches()) {
+            batch.ensureValid();
+            converter.addBatch(batch, bytes.readSlice(batch.sizeInBytes()));
+        }
+        return converter.buffers;
+    }
+
+    private void addBatch(RecordBatch batch, ByteBuf bytes) {
+        if (batch.nextOffset() <= endOffset) {
+            return;
+        }
+        if (batch.magic() < RecordBatch.MAGIC_VALUE_V2 || (batch.baseOffset() < endOffset && !batch.isControlBatch())) {
+            rebuildBatch(batch);
+        } else if (RecordBatches.getRecordCount(bytes, 0) > 0) {
+            copyBatch(batch, bytes);
+        }
+        // Compaction also leaves empty batches, which must neither begin nor end a transaction.
+        addEmptyBatches(batch.nextOffset());
+    }
+
+    /** Copies the records from the end offset on into the current format. */
+    private void rebuildBatch(RecordBatch batch) {
+        MemoryRecordsBuilder builder = null;
+        for (Record record : batch) {
+            if (record.offset() >= endOffset) {
+                if (builder == null) {
+                    TimestampType type = batch.timestampType() == TimestampType.LOG_APPEND_TIME
+                            ? TimestampType.LOG_APPEND_TIME
+                            : TimestampType.CREATE_TIME;
+                    builder = MemoryRecords.builder(
+                            ByteBuffer.allocate(batch.sizeInBytes()),
+                            RecordBatch.MAGIC_VALUE_V2,
+                            Compression.of(batch.compressionType()).build(),
+                            type,
+                            record.offset(),
+                            batch.maxTimestamp(),
+                            batch.producerId(),
+                            (short) Math.max(0, batch.producerEpoch()),
+                            0,
+                            batch.isTransactional(),
+                            RecordBatch.NO_PARTITION_LEADER_EPOCH);
+                }
+                builder.appendWithOffset(record.offset(), record);
+            }
+        }
+        if (builder != null) {
+            copyBatch(batch, Unpooled.wrappedBuffer(builder.build().buffer()));
+        }
+    }
+
+    private void copyBatch(RecordBatch batch, ByteBuf bytes) {
+        if (bytes.readableBytes() > RecordBatches.MAX_BATCH_BYTES) {
+            throw new KafkaException("The batch at offset=%d has sizeBytes=%d, above the limit of %d"
+                    .formatted(batch.baseOffset(), bytes.readableBytes(), RecordBatches.MAX_BATCH_BYTES));
+        }
+        int sequence = RecordBatch.NO_SEQUENCE;
+        if (batch.isControlBatch()) {
+            ControlRecordType type =
+                    ControlRecordType.parse(batch.iterator().next().key());
+            if (type != ControlRecordType.COMMIT && type != ControlRecordType.ABORT) {
+                return;
+            }
+            sequence = TransactionMarkers.selectSequence(type == ControlRecordType.COMMIT);
+        }
+        addEmptyBatches(RecordBatches.getBaseOffset(bytes, 0));
+        RecordBatches.setProducer(
+                bytes, 0, ProducerIds.markImported(batch.producerId()), Math.max(0, batch.producerEpoch()), sequence);
+        RecordBatches.updateLengthAndCrc(bytes);
+        writeBatch(bytes);
+    }
+
+    private void addEmptyBatches(long targetOffset) {
+        while (endOffset < targetOffset) {
+            writeBatch(RecordBatches.createEmptyBatch(
+                    endOffset, (int) Math.min(targetOffset - endOffset, Integer.MAX_VALUE)));
+        }
+    }
+
+    private void writeBatch(ByteBuf batch) {
+        int sizeBytes = batch.readableBytes();
+        if (buffers.isEmpty() || buffers.getLast().readableBytes() + sizeBytes > BUFFER_BYTES) {
+            buffers.add(Unpooled.buffer(Math.max(sizeBytes, Math.min(remainingBytes, BUFFER_BYTES))));
+        }
+        remainingBytes -= sizeBytes;
+        endOffset = RecordBatches.getEndOffset(batch, 0);
+        buffers.getLast().writeBytes(batch);
+    }
+}

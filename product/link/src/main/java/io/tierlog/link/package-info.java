@@ -1,0 +1,4 @@
+@NullMarked
+package io.tierlog.link;
+
+import org.jspecify.annotations.NullMarked;
