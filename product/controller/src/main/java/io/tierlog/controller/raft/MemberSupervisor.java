@@ -155,7 +155,7 @@ final class MemberSupervisor {
 
     private RatisMember startMember(RaftDirectory.Identity identity) throws IOException {
         return new RatisMember(
-                environment, config, identity, client, Objects.requireNonNull(stateMachine), leadershipListener);
+                environment, config, directory, identity, client, Objects.requireNonNull(stateMachine), leadershipListener);
     }
 
     /**
@@ -190,7 +190,6 @@ final class MemberSupervisor {
             while (!stopRequested) {
                 RatisMember voter = Objects.requireNonNull(member);
                 directory.recordFeatureLevel(
-                        voter.getIdentity(),
                         Objects.requireNonNull(stateMachine).getFeatureLevel());
                 voter.replaceDamagedSnapshot();
                 placement.checkLeadership(voter);

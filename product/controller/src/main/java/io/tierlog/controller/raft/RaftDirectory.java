@@ -14,6 +14,7 @@ import java.nio.file.Path;
 import java.nio.file.SimpleFileVisitor;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.util.List;
+import java.util.Objects;
 import java.util.OptionalInt;
 import java.util.Properties;
 import java.util.SortedMap;
@@ -38,9 +39,7 @@ final class RaftDirectory {
     private final Path quorumDirectory;
     private final Path identityPath;
 
-    /** The level at which the identity is encoded. */
-    private int featureLevel = FeatureLevels.SUPPORTED.minLevel();
-
+    /** The highest level that {@link #recordFeatureLevel} has got. */
     private int recordedLevel;
 
     RaftDirectory(Disk disk, Path dataDirectory) {
@@ -143,10 +142,11 @@ final class RaftDirectory {
     }
 
     /** Moves the present files to {@code quorum.discarded}, and starts an empty directory with {@code identity}. */
-    void replaceIdentity(Identity identity) throws IOException {
+    synchronized void replaceIdentity(Identity identity) throws IOException {
+        int featureLevel = readWritableLevel();
         discardFiles();
         disk.createDirectoriesDurably(quorumDirectory);
-        writeIdentity(identity);
+        writeIdentity(identity, featureLevel);
     }
 
     void discardFiles() throws IOException {
@@ -157,8 +157,9 @@ final class RaftDirectory {
         }
     }
 
-    void writeIdentity(Identity identity) throws IOException {
-        disk.replaceFile(identityPath, IDENTITY_FORMAT.encode(MetadataCodec.encodeValue(identity, featureLevel)));
+    /** Keeps the directory's feature level. */
+    synchronized void writeIdentity(Identity identity) throws IOException {
+        writeIdentity(identity, readWritableLevel());
     }
 
     OptionalInt readFeatureLevel() throws IOException {
@@ -175,14 +176,21 @@ final class RaftDirectory {
         }
     }
 
-    /** Encodes {@code identity} again if the cluster's level has risen, so that an earlier release stops before it opens the log. */
-    void recordFeatureLevel(Identity identity, int clusterLevel) throws IOException {
-        if (clusterLevel > recordedLevel && clusterLevel >= featureLevel) {
-            featureLevel = clusterLevel;
+    /** Encodes the identity again if the cluster's level has risen, so that an earlier release stops before it opens the log. */
+    synchronized void recordFeatureLevel(int clusterLevel) throws IOException {
+        if (clusterLevel > recordedLevel && clusterLevel >= FeatureLevels.SUPPORTED.minLevel()) {
             if (readFeatureLevel().orElse(0) < clusterLevel) {
-                writeIdentity(identity);
+                writeIdentity(Objects.requireNonNull(readIdentity()), clusterLevel);
             }
             recordedLevel = clusterLevel;
         }
+    }
+
+    private void writeIdentity(Identity identity, int featureLevel) throws IOException {
+        disk.replaceFile(identityPath, IDENTITY_FORMAT.encode(MetadataCodec.encodeValue(identity, featureLevel)));
+    }
+
+    private int readWritableLevel() throws IOException {
+        return Math.max(FeatureLevels.SUPPORTED.minLevel(), readFeatureLevel().orElse(0));
     }
 }

@@ -90,6 +90,7 @@ final class RatisMember implements RatisTransport.Owner, AutoCloseable {
     RatisMember(
             NodeEnvironment environment,
             RaftConfig config,
+            RaftDirectory directory,
             RaftDirectory.Identity identity,
             PeerClient client,
             ConsensusLog.StateMachine stateMachine,
@@ -101,7 +102,7 @@ final class RatisMember implements RatisTransport.Owner, AutoCloseable {
         this.self = new QuorumMember(identity.peerId(), config.getOwnAddress());
         this.client = client;
         this.transport = new RatisTransport(this, self, config.raftAddresses(), client, gate, stateMachine::getLineage);
-        this.directory = new RaftDirectory(environment.disk(), config.dataDirectory());
+        this.directory = directory;
         directory.checkTermFile(GROUP_ID.getUuid().toString());
         this.electionTimeout = config.electionTimeout();
         this.properties = RatisProperties.createProperties(config, directory.getLogDirectory());

@@ -40,6 +40,7 @@ final class RaftTestNode implements ConsensusLog.StateMachine {
     final List<String> entries = new CopyOnWriteArrayList<>();
     final List<Throwable> fatalErrors = new CopyOnWriteArrayList<>();
     volatile String lineage = "";
+    volatile int featureLevel = FeatureLevels.SUPPORTED.minLevel();
 
     /** Delays every Raft call and report of this node, since each of them reads the lineage. */
     volatile Duration callDelay = Duration.ZERO;
@@ -209,7 +210,7 @@ final class RaftTestNode implements ConsensusLog.StateMachine {
 
     @Override
     public int getFeatureLevel() {
-        return FeatureLevels.SUPPORTED.minLevel();
+        return featureLevel;
     }
 
     @Override

@@ -4,8 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tierlog.common.Endpoint;
+import io.tierlog.common.format.FeatureLevels;
 import io.tierlog.controller.raft.MemberReport.Role;
 import io.tierlog.runtime.system.FileSystemDisk;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -310,6 +313,26 @@ class RatisConsensusLogTest extends QuorumFixture {
                         .removed())
                 .isTrue();
         assertThat(restartedNode.getLog().createReport().role()).isIn(Role.GATED, Role.JOINING);
+    }
+
+    @Test
+    void removedLeaderKeepsTheFeatureLevelOfItsDirectory() throws Exception {
+        startQuorum();
+        RaftTestNode leader = waitForLeader();
+        RaftDirectory directory = new RaftDirectory(new FileSystemDisk(), leader.config.dataDirectory());
+        int finalizedLevel = FeatureLevels.SUPPORTED.maxLevel();
+        leader.featureLevel = finalizedLevel;
+        waitUntil(() -> {
+            try {
+                return directory.readFeatureLevel().orElseThrow() == finalizedLevel;
+            } catch (IOException failure) {
+                throw new UncheckedIOException(failure);
+            }
+        });
+
+        assertRemovalStopsNode(leader);
+
+        assertThat(directory.readFeatureLevel()).hasValue(finalizedLevel);
     }
 
     @Test
