@@ -222,12 +222,11 @@ final class RoutingLogService implements LogService {
     @Override
     public CompletableFuture<Long> deleteRecords(
             PartitionId partitionId, int leaderEpoch, long offset, int timeoutMs, @Nullable ChangeOrigin origin) {
-        return runLeaderRequest(
-                partitionId,
-                leaderEpoch,
-                timeoutMs,
-                (LeaderRequest<Long> request) -> LogAdministration.deleteRecords(
-                        request, getOwner(partitionId).getReplica(partitionId).getLog(), offset, origin));
+        return runLeaderRequest(partitionId, leaderEpoch, timeoutMs, (LeaderRequest<Long> request) -> {
+            Replica replica = getOwner(partitionId).getReplica(partitionId);
+            LogAdministration.deleteRecords(
+                    request, replica.getLog(), replica.requireWriter(-1), offset, timeoutMs, origin);
+        });
     }
 
     @Override

@@ -17,7 +17,12 @@ public final class LogAdministration {
 
     /** Completes {@code request} with the earliest offset after the log start offset is raised to {@code offset} (-1: the high watermark). */
     public static void deleteRecords(
-            LeaderRequest<Long> request, LocalLog log, long offset, @Nullable ChangeOrigin origin) {
+            LeaderRequest<Long> request,
+            LocalLog log,
+            PartitionWriter writer,
+            long offset,
+            int timeoutMs,
+            @Nullable ChangeOrigin origin) {
         ServedPartition partition = request.getPartition();
         request.awaitConfirmation(() -> {
             long highWatermark = partition.getRecords().getHighWatermark();
@@ -32,18 +37,10 @@ public final class LogAdministration {
             if (logStartOffset <= partition.getRemoteLog().logStartOffset()) {
                 respond.run();
             } else {
-                int leaderEpoch = partition.getState().leaderEpoch();
+                // Clients get the new start as a position, so it must be one that no election takes back.
                 request.awaitFuture(
-                        SavedProducerCodec.encodeProducers(log, partition.getRemoteLog(), logStartOffset),
-                        producers -> {
-                            var change = new ControllerRequest.AdvanceLogStart(
-                                    partition.getPartitionId(),
-                                    leaderEpoch,
-                                    logStartOffset,
-                                    -1,
-                                    producers.orElse(null));
-                            request.awaitController(origin == null ? change : change.withOrigin(origin), respond);
-                        });
+                        writer.getDurability().awaitVisible(logStartOffset, timeoutMs),
+                        _ -> advanceLogStart(request, log, logStartOffset, origin, respond));
             }
         });
     }
@@ -77,5 +74,21 @@ public final class LogAdministration {
                         () -> request.completeRequest(partition.getRemoteLog().endOffset()));
             });
         });
+    }
+
+    private static void advanceLogStart(
+            LeaderRequest<Long> request,
+            LocalLog log,
+            long logStartOffset,
+            @Nullable ChangeOrigin origin,
+            Runnable nextStep) {
+        ServedPartition partition = request.getPartition();
+        int leaderEpoch = partition.getState().leaderEpoch();
+        request.awaitFuture(
+                SavedProducerCodec.encodeProducers(log, partition.getRemoteLog(), logStartOffset), producers -> {
+                    var change = new ControllerRequest.AdvanceLogStart(
+                            partition.getPartitionId(), leaderEpoch, logStartOffset, -1, producers.orElse(null));
+                    request.awaitController(origin == null ? change : change.withOrigin(origin), nextStep);
+                });
     }
 }

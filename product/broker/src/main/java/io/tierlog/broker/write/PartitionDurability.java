@@ -69,6 +69,11 @@ public final class PartitionDurability {
         return awaitOffset(DurabilityLevel.STORED, endOffset, timeoutMs);
     }
 
+    /** Like {@link #awaitBucket}, until the offsets below {@code endOffset} can get no other records. */
+    public CompletableFuture<Void> awaitVisible(long endOffset, int timeoutMs) {
+        return awaitOffset(DurabilityLevel.VISIBLE, endOffset, timeoutMs);
+    }
+
     /**
      * Completes once the read limit may be reported as the latest offset: it includes the records that are committed now, or, if
      * their upload is late, at least what earlier leaders may have reported. The caller has confirmed the epoch.

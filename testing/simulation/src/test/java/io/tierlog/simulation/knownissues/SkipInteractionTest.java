@@ -7,9 +7,15 @@ import io.tierlog.metadata.ReadAhead;
 import io.tierlog.simulatedio.SimulatedDisk;
 import io.tierlog.simulatedio.SimulatedNode;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.SimpleRecord;
+import org.apache.kafka.common.requests.ListOffsetsRequest;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -52,6 +58,49 @@ class SkipInteractionTest extends KnownIssueFixture {
         recoverPartitions();
 
         assertThat(consumeValues(orders)).containsEntry(0L, "first").containsEntry(SKIP_TARGET, "later");
+    }
+
+    /** The row without a deletion is the control. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void reusesNoListedOffsetAfterADeletionBeyondTheMargin(boolean deletesRecords) {
+        List<SimulatedDisk.Snapshot> oldDisks = FIRST_BROKERS.stream()
+                .map(brokerId -> getNode(brokerId).getDisk().takeSnapshot())
+                .toList();
+        store.setOutage(true);
+        SimpleRecord[] records =
+                Collections.nCopies(1000, new SimpleRecord(0, new byte[1])).toArray(SimpleRecord[]::new);
+        long baseOffset = 0;
+        while (baseOffset <= SKIP_TARGET) {
+            baseOffset = simulation.await(sendBatch(
+                    cluster.connectToLeader(orders),
+                    orders,
+                    MemoryRecords.withRecords(Compression.NONE, records),
+                    false));
+        }
+        if (deletesRecords) {
+            awaitResult(cluster.callLeader(orders, service -> service.deleteRecords(orders, -1, -1, 3000)));
+        }
+        long latestOffset = cluster.awaitLeaderCall(
+                        orders, service -> service.listOffset(orders, -1, ListOffsetsRequest.LATEST_TIMESTAMP, 3000))
+                .offset();
+
+        killBrokers(FIRST_BROKERS);
+        FIRST_BROKERS.forEach(brokerId -> getNode(brokerId).getDisk().restoreSnapshot(oldDisks.get(brokerId - 1)));
+        restoreControllers();
+        recoverPartitions();
+
+        assertThat(produceValue(orders, "later")).isGreaterThanOrEqualTo(latestOffset);
+    }
+
+    @Test
+    void deletesVisibleRecordsInAStoreOutage() {
+        store.setOutage(true);
+        simulation.await(sendBatch(cluster.connectToLeader(orders), orders, createBatch("second"), false));
+        runForSeconds(8);
+
+        assertThat(awaitResult(cluster.callLeader(orders, service -> service.deleteRecords(orders, -1, -1, 3000))))
+                .hasValue(2L);
     }
 
     /** Leaves offset 1 only on the stopped broker 3, and acknowledges a record above the skip on brokers 1 and 2. */
