@@ -31,5 +31,5 @@ They were compared by reasoning; only the last was built.
 
 **Tests.** `RecreatedTopicClientsTest` (six stock clients), `NameReuseTest`, `RecreatedTopicTest` and `ReaderTest.deliversTheFirstRecordOfARecreatedTopicThatHasPassedThePosition`. The last two were expected failures, and no longer use `auto.offset.reset=earliest`.
 
-The random simulator creates no topic again. In one run with a temporary patch, every topic began at offset 2^24, and 198 of 200 seeds passed. In the other two, both with a restore, the checker took the start's move from 0 to that offset for retention.
-That is what the adoption of a first offset does; those seeds were not followed further.
+In three seeds of 13, the random simulator purges a predecessor first, so that its topics begin at offset 2^24. Its checks of retention and of holds at first took the adoption of a first offset after a restore for a removal;
+no record lies below that offset. With a predecessor in every seed, 300 seeds passed, and 249 of 250 with a restore; the last one was that check of holds.

@@ -4,6 +4,7 @@ import io.tierlog.common.PartitionId;
 import io.tierlog.metadata.Partition;
 import io.tierlog.simulatedio.Simulation;
 import io.tierlog.simulation.client.InvariantChecker;
+import io.tierlog.simulation.client.TransactionWorkload;
 import io.tierlog.simulation.client.Workload;
 import io.tierlog.simulation.cluster.SimulatedBroker;
 import io.tierlog.simulation.cluster.SimulatedCluster;
@@ -106,6 +107,10 @@ public final class SeedRun {
         }
         cluster.startAllNodes();
         cluster.waitUntilHealthy();
+        if (simulation.getSeed() % 13 >= 10) {
+            Operator operator = new Operator(cluster, checker);
+            List.of(Workload.TOPIC_NAME, TransactionWorkload.TOPIC_NAME).forEach(operator::retireTopicName);
+        }
         Map<String, String> settings = new TreeMap<>();
         settings.put("segment.bytes", "65536");
         settings.put("segment.ms", cluster.chooseElement(List.of("150", "700", "3000", "900000")));

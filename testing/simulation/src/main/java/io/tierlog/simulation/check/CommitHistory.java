@@ -10,10 +10,12 @@ import io.tierlog.storage.TailRange;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 
 /** What the replicas of one partition have committed and when, read from their high watermarks after every event. */
@@ -27,11 +29,23 @@ public final class CommitHistory {
     /** The offsets of the empty batch with which each epoch began, if it did. */
     private final Map<Integer, Optional<OffsetRange>> skipsByEpoch = new HashMap<>();
 
+    private final Set<Long> skipTargets = new HashSet<>();
     private final NavigableMap<Long, Long> committedSkipEnds = new TreeMap<>();
+    private final long firstOffset;
     private long endOffset;
     private long deletedEndOffset;
     private long hiddenEndOffset;
     private long obsoleteEndOffset;
+
+    public CommitHistory(long firstOffset) {
+        this.firstOffset = firstOffset;
+        this.endOffset = firstOffset;
+    }
+
+    /** Returns the offset at which the partition began. The lower ones belong to earlier topics of its name. */
+    public long getFirstOffset() {
+        return firstOffset;
+    }
 
     /** Returns the highest high watermark that any replica has had. */
     public long getEndOffset() {
@@ -66,8 +80,17 @@ public final class CommitHistory {
         endOffset = highWatermark;
     }
 
+    /** Allows skips that end at {@code skipTarget}, and returns whether that is new. */
+    boolean addSkipTarget(long skipTarget) {
+        return skipTargets.add(skipTarget);
+    }
+
     /** Consumers may pass a skip, so it must replace no committed record. */
     private void addCommittedSkip(LocalLog log, OffsetRange skip) {
+        if (!skipTargets.contains(skip.endOffset())) {
+            throw new AssertionError("skip=%s ends at none of skipTargets=%s (partition=%s)"
+                    .formatted(skip, skipTargets, log.getPartitionId()));
+        }
         if (skip.startOffset() < endOffset || skip.endOffset() - skip.startOffset() > ReadAhead.MARGIN) {
             throw new AssertionError("skip=%s exceeds the margin or starts below committedOffset=%d (partition=%s)"
                     .formatted(skip, endOffset, log.getPartitionId()));
@@ -137,9 +160,9 @@ public final class CommitHistory {
         return Collections.unmodifiableList(gaps);
     }
 
-    /** Returns the first offset at or after {@code offset} that is in no gap and no skip. */
+    /** Returns the first offset at or after {@code offset} and {@link #getFirstOffset} that is in no gap and no skip. */
     public long skipGaps(long offset) {
-        long nextOffset = passSkips(offset);
+        long nextOffset = passSkips(Math.max(offset, firstOffset));
         for (OffsetRange gap : gaps) {
             nextOffset = gap.containsOffset(nextOffset) ? passSkips(gap.endOffset()) : nextOffset;
         }

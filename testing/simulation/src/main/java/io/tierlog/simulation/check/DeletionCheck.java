@@ -137,8 +137,11 @@ public final class DeletionCheck {
     /** A hold that only one of the two images has may have been created after the change, or deleted before it. */
     private static void checkHolds(
             Topic previous, Topic topic, PartitionId partitionId, long previousOffset, long offset) {
+        // After a restore, the start of a partition that the snapshot lacks moves to its first offset.
+        long firstOffset =
+                topic.partitions().get(partitionId.index()).remoteLog().firstOffset();
         for (Hold hold : previous.holds()) {
-            if (offset > Math.max(previousOffset, hold.getStartOffset(partitionId.index()))
+            if (offset > Math.max(Math.max(previousOffset, firstOffset), hold.getStartOffset(partitionId.index()))
                     && topic.holds().contains(hold)) {
                 throw new AssertionError("Hold: the start of partition=%s moved from %d to %d despite %s"
                         .formatted(partitionId, previousOffset, offset, hold));

@@ -11,7 +11,7 @@ public final class RetentionCheck {
     public static boolean isExpired(
             CommitHistory commits, long startOffset, long endOffset, TopicConfig config, long nowNanos) {
         long lastOffset = commits.skipGapsBackward(endOffset - 1);
-        if (lastOffset < startOffset) {
+        if (lastOffset < Math.max(startOffset, commits.getFirstOffset())) {
             return true;
         }
         long ageMs = TimeUnit.NANOSECONDS.toMillis(nowNanos - commits.getCommitNanos(lastOffset));

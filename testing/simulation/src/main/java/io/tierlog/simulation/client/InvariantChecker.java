@@ -18,6 +18,7 @@ import io.tierlog.simulation.check.CommitHistory;
 import io.tierlog.simulation.check.CompactionCheck;
 import io.tierlog.simulation.check.DeletionCheck;
 import io.tierlog.simulation.check.RetentionCheck;
+import io.tierlog.simulation.check.SkipCheck;
 import io.tierlog.simulation.check.SurvivalCheck;
 import io.tierlog.simulation.check.TailCheck;
 import io.tierlog.simulation.cluster.SimulatedBroker;
@@ -44,8 +45,9 @@ public final class InvariantChecker {
     /** What has been observed of one partition. */
     private static final class Observation {
         private final PartitionHistory history;
-        private final CommitHistory commits = new CommitHistory();
+        private final CommitHistory commits;
         private final CompactionCheck compaction;
+        private final SkipCheck skips;
         private long checkedOffset;
 
         /** The highest end offsets of the reads that have been compared with the bucket. */
@@ -59,7 +61,11 @@ public final class InvariantChecker {
         private @Nullable Partition partition;
         private @Nullable TopicConfig config;
 
-        Observation(PartitionId partitionId, SimulatedBucket bucket) {
+        Observation(PartitionId partitionId, SimulatedCluster cluster, SimulatedBucket bucket) {
+            Partition created = cluster.getImage().getPartition(partitionId);
+            this.commits =
+                    new CommitHistory(created == null ? 0 : created.remoteLog().firstOffset());
+            this.skips = new SkipCheck(cluster, partitionId, commits);
             this.compaction = new CompactionCheck(bucket, partitionId, commits);
             this.history = new PartitionHistory(partitionId);
         }
@@ -93,7 +99,7 @@ public final class InvariantChecker {
     }
 
     private Observation createObservation(PartitionId partitionId) {
-        Observation observation = new Observation(partitionId, bucket);
+        Observation observation = new Observation(partitionId, cluster, bucket);
         survivalCheck.addPartition(partitionId, observation.commits);
         observation.history.setAcknowledgementListener(endOffset -> {
             if (cluster.getImage().getPartition(partitionId) != null
@@ -226,6 +232,7 @@ public final class InvariantChecker {
             checkReplicas(observation, partition);
             Partition previous = observation.partition;
             if (partition != previous) {
+                observation.skips.checkState(partition.state(), hasRemoteAck(observation));
                 observation.commits.observeRemoteLog(partition.remoteLog());
                 recordGaps(observation, partition.remoteLog());
                 tailCheck.checkObjects(observation.history.getPartitionId(), observation.commits);

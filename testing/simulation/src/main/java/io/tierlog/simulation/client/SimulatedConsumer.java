@@ -90,8 +90,9 @@ public final class SimulatedConsumer {
     public void seekRandomly() {
         positions.replaceAll((partitionId, position) -> {
             NavigableMap<Long, Long> records = checker.getHistory(partitionId).getRecordIdsByOffset();
-            return Objects.requireNonNullElse(
-                    records.floorKey(simulation.getRandom().nextLong(Math.min(position, 10_000) + 1)), 0L);
+            long firstOffset = checker.getCommits(partitionId).getFirstOffset();
+            long distance = simulation.getRandom().nextLong(Math.clamp(position - firstOffset, 0, 10_000) + 1L);
+            return Objects.requireNonNullElse(records.floorKey(firstOffset + distance), 0L);
         });
     }
 

@@ -16,7 +16,7 @@ import java.util.stream.Stream;
 
 /** Producers of both transaction protocols that commit, abort, restart and time out, and their {@code read_committed} readers. */
 public final class TransactionWorkload {
-    static final String TOPIC_NAME = "orders";
+    public static final String TOPIC_NAME = "orders";
 
     private static final Duration MAX_OPEN_DURATION = Duration.ofSeconds(40);
 

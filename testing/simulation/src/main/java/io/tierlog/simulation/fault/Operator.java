@@ -14,6 +14,8 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
@@ -70,6 +72,17 @@ public final class Operator {
                 throw new UncheckedIOException(e);
             }
         }
+    }
+
+    /** Creates and purges a topic, so that the next topic named {@code topicName} begins above offset 0. No fault may be active. */
+    public void retireTopicName(String topicName) {
+        UUID topicId = cluster.createTopic(topicName, 1, Map.of()).getFirst().topicId();
+        simulation.await(cluster.sendToController(new ControllerRequest.DeleteTopic(topicId)));
+        repeatUntil(
+                "the purge of topic=" + topicName,
+                () -> cluster.getImage().getTopic(topicId) == null,
+                () -> DeletionChanges.sendPurge(cluster, topicId));
+        simulation.await(cluster.sendToController(new ControllerRequest.ConfirmSnapshot()));
     }
 
     /** Runs until the partitions that the workload has requested exist, so that no request adds one later. */
