@@ -155,7 +155,13 @@ final class MemberSupervisor {
 
     private RatisMember startMember(RaftDirectory.Identity identity) throws IOException {
         return new RatisMember(
-                environment, config, directory, identity, client, Objects.requireNonNull(stateMachine), leadershipListener);
+                environment,
+                config,
+                directory,
+                identity,
+                client,
+                Objects.requireNonNull(stateMachine),
+                leadershipListener);
     }
 
     /**
