@@ -54,7 +54,8 @@ async function sendToBothPartitions() {
 
 async function printRecords(groupId, autoCommit, startOffsets) {
   // After losing its coordinator, kafkajs joins as a new member and waits for the session timeout of the old one.
-  const consumer = kafka.consumer({ groupId, maxWaitTimeInMs: 200, sessionTimeout: 10_000, rackId: options.rack });
+  const readUncommitted = options['isolation.level'] === 'read_uncommitted';
+  const consumer = kafka.consumer({ groupId, maxWaitTimeInMs: 200, sessionTimeout: 10_000, rackId: options.rack, readUncommitted });
   await consumer.connect();
   await consumer.subscribe({ topic, fromBeginning: true });
   let remainingCount = Number(options.count);

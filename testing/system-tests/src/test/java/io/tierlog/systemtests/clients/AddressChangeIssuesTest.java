@@ -47,7 +47,7 @@ class AddressChangeIssuesTest {
             producer.send(event).get();
         }
         // The lock stops the sender thread, which otherwise can learn the new address from a metadata refresh.
-        synchronized (ProducerInternals.readField(defaultProducer, "metadata")) {
+        synchronized (ClientInternals.readField(defaultProducer, "metadata")) {
             cluster.startNodes(newBroker);
             clients.getAdmin()
                     .alterPartitionReassignments(

@@ -1,7 +1,7 @@
 package io.tierlog.systemtests.clients;
 
 import static io.tierlog.simulatedio.ExpectedFailures.assertPromise;
-import static io.tierlog.systemtests.clients.ProducerInternals.readField;
+import static io.tierlog.systemtests.clients.ClientInternals.readField;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tierlog.simulatedio.ExpectedFailure;

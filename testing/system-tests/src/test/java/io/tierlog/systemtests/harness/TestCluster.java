@@ -31,6 +31,7 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.apache.kafka.common.utils.Utils;
 import org.junit.jupiter.api.extension.AfterAllCallback;
 import org.junit.jupiter.api.extension.AfterEachCallback;
@@ -245,6 +246,24 @@ public final class TestCluster implements BeforeAllCallback, BeforeEachCallback,
         for (NodeName node : selectNodes(nodes)) {
             Utils.delete(directory.getNode(node).getDataDirectory().toFile());
         }
+    }
+
+    /** Copies the data directory of a stopped or paused node to its sibling {@code name}, and returns that. */
+    public Path copyDisk(NodeName node, String name) throws IOException {
+        Path dataDirectory = getDirectory().getNode(node).getDataDirectory();
+        Path copy = dataDirectory.resolveSibling(name);
+        try (Stream<Path> paths = Files.walk(dataDirectory)) {
+            for (Path path : paths.toList()) {
+                Files.copy(path, copy.resolve(dataDirectory.relativize(path)));
+            }
+        }
+        return copy;
+    }
+
+    /** Replaces the data directory of a stopped node by {@code newDirectory}, which it moves. */
+    public void replaceDisk(NodeName node, Path newDirectory) throws IOException {
+        Utils.delete(getDirectory().getNode(node).getDataDirectory().toFile());
+        Files.move(newDirectory, getDirectory().getNode(node).getDataDirectory());
     }
 
     /** Makes the store refuse tail objects, so that only the disks have the records that follow. It replaces the fault rules. */

@@ -66,7 +66,7 @@ final class Disasters {
         target.startNodes(brokers);
         target.killNodes(brokers);
         for (NodeName broker : brokers) {
-            target.replaceDisk(broker, disks.get(broker));
+            cluster.replaceDisk(broker, disks.get(broker));
         }
         target.startNodes(brokers);
         target.excludeTimeSince(startNanos);
@@ -128,7 +128,7 @@ final class Disasters {
         target.waitForRecovery();
         TopicPartition partition = enableRemoteAcknowledgements();
         Map<PartitionId, Integer> partitionIndexes = fetchPartitionIndexes();
-        cluster.getStoreFaults().setRules(storeRules);
+        target.setStoreRules(storeRules);
         NodeName leader = cluster.getClients().findLeader(partition);
         cluster.pauseNodes(leader);
         recorder.waitForWrites();
@@ -154,20 +154,20 @@ final class Disasters {
         Map<PartitionId, Integer> partitionIndexes = fetchPartitionIndexes();
         TopicPartition partition = recorder.getPartitions().getFirst();
         NodeName leader = cluster.getClients().findLeader(partition);
-        cluster.getStoreFaults().setRules(FaultRule.injectFault(Fault.RESET).withUriPattern("/(data|tail)/"));
+        target.setStoreRules(FaultRule.injectFault(Fault.RESET).withUriPattern("/(data|tail)/"));
         Thread.sleep(3000);
         long startNanos = recorder.getTimeNanos();
         long committedEndOffset = cluster.getClients().getOffset(partition, OffsetSpec.latest());
         target.killNodes(brokers);
-        Path lateDisk = target.copyDisk(leader, "late-data");
+        Path lateDisk = cluster.copyDisk(leader, "late-data");
         target.eraseNodes(brokers);
-        cluster.getStoreFaults().setRules();
+        target.setStoreRules();
         recordSurvivors(partitionIndexes, brokers);
         target.startNodes(brokers);
         recoverPartitions(startNanos);
 
         target.killNodes(leader);
-        target.replaceDisk(leader, lateDisk);
+        cluster.replaceDisk(leader, lateDisk);
         target.startNodes(leader);
         target.waitForRecovery();
         long gapStartOffset = Conditions.repeatQuery(
@@ -195,7 +195,7 @@ final class Disasters {
         target.killNodes(brokers);
         Map<NodeName, Path> oldDisks = new HashMap<>();
         for (NodeName broker : brokers) {
-            oldDisks.put(broker, target.copyDisk(broker, "old-data"));
+            oldDisks.put(broker, cluster.copyDisk(broker, "old-data"));
         }
         target.startNodes(brokers);
         target.waitForRecovery();
@@ -206,7 +206,7 @@ final class Disasters {
         long startNanos = recorder.getTimeNanos();
         target.killNodes(brokers);
         for (NodeName broker : brokers) {
-            target.replaceDisk(broker, oldDisks.get(broker));
+            cluster.replaceDisk(broker, oldDisks.get(broker));
         }
         recordSurvivors(partitionIndexes, brokers);
         target.startNodes(brokers);
@@ -225,16 +225,16 @@ final class Disasters {
         cluster.pauseNodes(brokers);
         Map<NodeName, Path> oldDisks = new HashMap<>();
         for (NodeName broker : brokers) {
-            oldDisks.put(broker, target.copyDisk(broker, "old-data"));
+            oldDisks.put(broker, cluster.copyDisk(broker, "old-data"));
         }
         cluster.resumeNodes(brokers);
         recorder.waitForNewRead();
         Thread.sleep(1000);
         target.killNodes(brokers);
         for (NodeName broker : brokers) {
-            target.replaceDisk(broker, oldDisks.get(broker));
+            cluster.replaceDisk(broker, oldDisks.get(broker));
         }
-        cluster.getStoreFaults().setRules();
+        target.setStoreRules();
         recordSurvivors(partitionIndexes, brokers);
         if (restoresControllers) {
             target.eraseNodes(cluster.listNodes(Kind.CONTROLLER));
@@ -257,7 +257,7 @@ final class Disasters {
         recorder.waitForNewRead();
         Thread.sleep(1000);
         target.eraseNodes(brokers);
-        cluster.getStoreFaults().setRules();
+        target.setStoreRules();
         recordSurvivors(partitionIndexes, brokers);
         target.startNodes(brokers);
         recoverPartitions(startNanos);
@@ -272,7 +272,7 @@ final class Disasters {
     }
 
     private void startStoreOutage() throws IOException {
-        cluster.getStoreFaults().setRules(FaultRule.injectFault(Fault.RESET));
+        target.setStoreRules(FaultRule.injectFault(Fault.RESET));
     }
 
     /** Runs {@code change} while no snapshot reaches the bucket, and then loses the controllers. Nothing may be lost. */
@@ -282,7 +282,7 @@ final class Disasters {
             // A remote acknowledgement would wait for the store.
             setRemoteAcknowledgements(false);
         }
-        cluster.getStoreFaults().setRules(FaultRule.injectFault(Fault.RESET).withMethod("PUT"));
+        target.setStoreRules(FaultRule.injectFault(Fault.RESET).withMethod("PUT"));
         change.runStep();
         target.waitForRecovery();
         recorder.waitForWrites();
@@ -300,7 +300,7 @@ final class Disasters {
 
     /** Erases the disks of all controllers and brokers at once, restores the cluster and recovers the partitions. */
     void eraseAllNodes() throws Exception {
-        cluster.getStoreFaults().setRules();
+        target.setStoreRules();
         target.waitForRecovery();
         enableRemoteAcknowledgements();
         // A restore loses the partitions that no snapshot and no disk has.
@@ -317,7 +317,7 @@ final class Disasters {
     }
 
     private void restoreAndStartNodes() throws Exception {
-        cluster.getStoreFaults().setRules();
+        target.setStoreRules();
         Programs.runTierlog(
                         "restore",
                         "--directory",
@@ -378,7 +378,7 @@ final class Disasters {
         copies.readBucket(cluster).forEach(recorder::writeEvent);
         for (NodeName broker : brokers) {
             if (Files.exists(target.getDataDirectory(broker))) {
-                Path diskCopy = target.copyDisk(broker, "inspected-data");
+                Path diskCopy = cluster.copyDisk(broker, "inspected-data");
                 copies.readDisk(diskCopy).forEach(recorder::writeEvent);
                 Utils.delete(diskCopy.toFile());
             }

@@ -1,13 +1,14 @@
 package io.tierlog.systemtests.history;
 
 import io.tierlog.cli.cluster.NodeName;
+import io.tierlog.localstore.proxy.Fault;
+import io.tierlog.localstore.proxy.FaultRule;
 import io.tierlog.systemtests.harness.Conditions;
 import io.tierlog.systemtests.harness.TestCluster;
 import io.tierlog.systemtests.history.checker.TimeInterval;
 import io.tierlog.systemtests.history.event.Event;
 import io.tierlog.systemtests.history.recorder.HistoryRecorder;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -15,12 +16,23 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.ListTopicsOptions;
-import org.apache.kafka.common.utils.Utils;
 
 /** The steps that the faults share, and the times during which these steps keep every client from succeeding. */
 final class FaultTarget {
     /** An upper bound for starting nodes on a machine with idle cores. On two busy cores a start takes up to 40 s. */
     private static final Duration EXPECTED_START_DURATION = Duration.ofSeconds(5);
+
+    /** With {@code history.slowPuts=true}, PUTs complete out of order, and some tail PUTs arrive only after the current fault. */
+    private static final List<FaultRule> PERMANENT_STORE_RULES = Boolean.getBoolean("history.slowPuts")
+            ? List.of(
+                    FaultRule.addLatency(Duration.ofMillis(30))
+                            .withP99(Duration.ofMillis(600))
+                            .withMethod("PUT"),
+                    FaultRule.injectFault(Fault.HOLD)
+                            .withMethod("PUT")
+                            .withUriPattern("/tail/")
+                            .withProbability(0.005))
+            : List.of();
 
     private final TestCluster cluster;
     private final HistoryRecorder recorder;
@@ -43,6 +55,13 @@ final class FaultTarget {
             excludedIntervals.removeIf(interval -> interval.startNanos() >= startNanos);
             excludedIntervals.add(new TimeInterval(startNanos, endNanos));
         }
+    }
+
+    /** Replaces the store's faults by {@code rules} and {@link #PERMANENT_STORE_RULES}. */
+    void setStoreRules(FaultRule... rules) throws IOException {
+        cluster.getStoreFaults()
+                .setRules(Stream.concat(Stream.of(rules), PERMANENT_STORE_RULES.stream())
+                        .toList());
     }
 
     /** Excludes the part of the start that exceeds {@link #EXPECTED_START_DURATION}. */
@@ -99,23 +118,5 @@ final class FaultTarget {
 
     Path getDataDirectory(NodeName node) {
         return cluster.getDirectory().getNode(node).getDataDirectory();
-    }
-
-    /** Copies the data directory of a stopped node to its sibling {@code name}, and returns that. */
-    Path copyDisk(NodeName node, String name) throws IOException {
-        Path dataDirectory = getDataDirectory(node);
-        Path copy = dataDirectory.resolveSibling(name);
-        try (Stream<Path> paths = Files.walk(dataDirectory)) {
-            for (Path path : paths.toList()) {
-                Files.copy(path, copy.resolve(dataDirectory.relativize(path)));
-            }
-        }
-        return copy;
-    }
-
-    /** Moves {@code directory} to the place of a stopped node's data directory. */
-    void replaceDisk(NodeName node, Path directory) throws IOException {
-        Utils.delete(getDataDirectory(node).toFile());
-        Files.move(directory, getDataDirectory(node));
     }
 }

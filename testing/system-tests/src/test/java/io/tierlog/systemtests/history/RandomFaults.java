@@ -93,12 +93,14 @@ final class RandomFaults {
 
     /** Injects each of {@code selectedKinds}, in random order, {@code roundCount} times. All nodes run when it returns. */
     void injectFaults(List<FaultKind> selectedKinds, int roundCount) throws Exception {
+        target.setStoreRules();
         for (int round = 0; round < roundCount; round++) {
             List<FaultKind> kinds = new ArrayList<>(selectedKinds);
             Collections.shuffle(kinds, random);
             for (FaultKind kind : kinds) {
                 Thread.sleep(random.nextLong(2000));
                 injectFault(kind, shuffleNodes(Kind.BROKER), shuffleNodes(Kind.CONTROLLER));
+                cluster.getStoreFaults().deliverHeldRequests();
             }
         }
         target.waitForRecovery();
@@ -150,13 +152,13 @@ final class RandomFaults {
             case ROLL_BACK_BROKER -> rollBackDisk(broker);
             case KILL_READER -> killAndRestart(shuffleNodes(Kind.READER).getFirst());
             case STORE_OUTAGE_AND_KILL -> {
-                cluster.getStoreFaults().setRules(FaultRule.injectFault(Fault.RESET));
+                target.setStoreRules(FaultRule.injectFault(Fault.RESET));
                 sleepDuringFault();
                 killAndRestart(broker);
-                cluster.getStoreFaults().setRules();
+                target.setStoreRules();
             }
             // These stay in force during the following faults.
-            case STORE_ERRORS -> cluster.getStoreFaults().setRules(createStoreErrorRules());
+            case STORE_ERRORS -> target.setStoreRules(createStoreErrorRules().toArray(FaultRule[]::new));
             case REASSIGN_AND_KILL -> {
                 reassignPartitions();
                 killAndRestart(broker);
@@ -251,12 +253,12 @@ final class RandomFaults {
     /** Returns the broker with a copy of its disk that is some seconds old. */
     private void rollBackDisk(NodeName broker) throws Exception {
         target.killNodes(broker);
-        Path copy = target.copyDisk(broker, "old-data");
+        Path copy = cluster.copyDisk(broker, "old-data");
         target.startNodes(broker);
         target.waitForRecovery();
         sleepDuringFault();
         target.killNodes(broker);
-        target.replaceDisk(broker, copy);
+        cluster.replaceDisk(broker, copy);
         target.startNodes(broker);
         target.waitForRecovery();
     }

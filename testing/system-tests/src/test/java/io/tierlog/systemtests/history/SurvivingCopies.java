@@ -6,6 +6,7 @@ import io.tierlog.common.PartitionId;
 import io.tierlog.common.config.ProcessBudget;
 import io.tierlog.common.io.EventLoop;
 import io.tierlog.metadata.OpenUpload;
+import io.tierlog.metadata.TailExtent;
 import io.tierlog.objectformat.ObjectKeys;
 import io.tierlog.objectformat.SegmentFooter;
 import io.tierlog.objectformat.TailKey;
@@ -29,6 +30,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -121,21 +123,26 @@ final class SurvivingCopies {
         }
     }
 
-    /** Omits the objects of one stream that follow a PUT which never arrived: the stream has confirmed none of them. */
+    /** Above a PUT that never arrived, one stream has only the sections that continue an earlier section of their partition. */
     private List<Event.StoredTail> listStoredTails(List<TailObject> objects) {
-        long endSequence = TailPosition.findCompleteSequence(
+        long completeSequence = TailPosition.findCompleteSequence(
                 0, objects.stream().map(TailObject::position).toList());
-        return objects.stream()
-                .filter(object -> object.position().sequence() < endSequence)
-                .flatMap(object -> object.sections().stream())
-                .map(TailSection::extent)
-                .filter(extent -> partitionIndexes.containsKey(extent.partitionId()))
-                .map(extent -> new Event.StoredTail(
-                        partitionIndexes.get(extent.partitionId()),
-                        timeNanos,
-                        extent.startOffset(),
-                        extent.end().endOffset()))
-                .toList();
+        Map<Integer, Long> endOffsets = new HashMap<>();
+        List<Event.StoredTail> tails = new ArrayList<>();
+        for (TailObject object : objects) {
+            for (TailSection section : object.sections()) {
+                TailExtent extent = section.extent();
+                Integer partitionIndex = partitionIndexes.get(extent.partitionId());
+                if (partitionIndex != null
+                        && (object.position().sequence() < completeSequence
+                                || extent.startOffset() <= endOffsets.getOrDefault(partitionIndex, -1L))) {
+                    long endOffset = extent.end().endOffset();
+                    endOffsets.merge(partitionIndex, endOffset, Math::max);
+                    tails.add(new Event.StoredTail(partitionIndex, timeNanos, extent.startOffset(), endOffset));
+                }
+            }
+        }
+        return tails;
     }
 
     private List<Event> readRecords(int partitionIndex, SegmentReader reader, long startOffset) throws IOException {

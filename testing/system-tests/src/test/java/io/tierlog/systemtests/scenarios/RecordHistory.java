@@ -33,6 +33,10 @@ final class RecordHistory {
         return formatValue(nextId.getAndIncrement());
     }
 
+    long getValueCount() {
+        return nextId.get();
+    }
+
     static long getTimestamp(String value) {
         return FIRST_TIMESTAMP + parseId(value);
     }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tierlog.cli.cluster.NodeName;
 import io.tierlog.common.OffsetRange;
+import io.tierlog.metadata.ReadAhead;
 import io.tierlog.systemtests.harness.Conditions;
 import io.tierlog.systemtests.harness.TestCluster;
 import java.io.IOException;
@@ -204,8 +205,13 @@ final class RecordingClients {
         try {
             var description = view.describePartition(partition);
             Long knownOffset = history.findNextOffset(partition, skippedOffsets.startOffset());
-            if (skippedOffsets.endOffset() <= description.skipTarget()
-                    && (knownOffset == null || knownOffset >= skippedOffsets.endOffset())) {
+            // Only the last target is reported. An earlier skip lacks no more of its margin than the records that were
+            // not stored.
+            long minSkipCount = ReadAhead.MARGIN - history.getValueCount();
+            boolean isSkip = skippedOffsets.endOffset() == description.skipTarget()
+                    || (skippedOffsets.endOffset() < description.skipTarget()
+                            && skippedOffsets.endOffset() - skippedOffsets.startOffset() >= minSkipCount);
+            if (isSkip && (knownOffset == null || knownOffset >= skippedOffsets.endOffset())) {
                 return;
             }
             assertThat(description.gaps()).as("reported gaps of %s", partition).contains(skippedOffsets);

@@ -3,10 +3,15 @@ package io.tierlog.systemtests.history.checker;
 import io.tierlog.systemtests.history.event.Event;
 import io.tierlog.systemtests.history.event.Event.Commit;
 import io.tierlog.systemtests.history.event.Event.CommitFetch;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
@@ -20,11 +25,28 @@ final class CommitCheck {
     private final HistoryIndex index;
     private final CheckReport report;
 
+    /** When a commit can have been lost. With {@code remote.ack.enable}, old disks lose an unacknowledged one without a gap. */
+    private final NavigableSet<Long> lossTimesNanos;
+
+    /** For each group, the ends of its acknowledged commits by their starts. */
+    private final Map<String, NavigableMap<Long, Long>> acknowledgementsByGroup = new HashMap<>();
+
     private record Register(String group, int partition) {}
+
+    /** The commit that started at {@code commitStartNanos} was in force at some time between the other two. */
+    private record Application(long commitStartNanos, long startNanos, long endNanos) {}
 
     CommitCheck(HistoryIndex index, CheckReport report) {
         this.index = index;
         this.report = report;
+        lossTimesNanos = index.remoteAckOnly ? index.diskLossTimesNanos : index.commitLossTimesNanos;
+        for (Commit commit : index.commits) {
+            if (commit.failure() == null) {
+                acknowledgementsByGroup
+                        .computeIfAbsent(commit.group(), _ -> new TreeMap<>())
+                        .put(commit.startNanos(), commit.endNanos());
+            }
+        }
     }
 
     void checkCommits() {
@@ -67,45 +89,63 @@ final class CommitCheck {
 
     private void checkRegister(List<Commit> commits, List<CommitFetch> fetches) {
         Map<Long, Commit> commitsById = commits.stream().collect(Collectors.toMap(Commit::commitId, commit -> commit));
-        // For each time, the latest start of a commit that was known to be applied: acknowledged, or already fetched.
-        NavigableMap<Long, Long> applications = new TreeMap<>();
+        List<Application> applications = new ArrayList<>();
+        List<Application> storedApplications = new ArrayList<>();
         for (Commit commit : commits) {
             if (commit.failure() == null) {
-                applications.merge(commit.endNanos(), commit.startNanos(), Math::max);
+                applications.add(new Application(commit.startNanos(), commit.startNanos(), commit.endNanos()));
+                storedApplications.add(applications.getLast());
             }
-        }
-        LowerBound durableStartNanos = new LowerBound();
-        if (index.remoteAckOnly) {
-            applications.forEach(durableStartNanos::addObservation);
         }
         for (CommitFetch fetch : fetches) {
             Commit commit = commitsById.get(fetch.commitId());
             if (commit != null) {
-                applications.merge(fetch.endNanos(), commit.startNanos(), Math::max);
+                long startNanos = Math.max(commit.startNanos(), fetch.startNanos());
+                applications.add(new Application(commit.startNanos(), startNanos, fetch.endNanos()));
+                // The group has one log, so the bucket has this commit once it has a later one of any partition.
+                Map.Entry<Long, Long> next = acknowledgementsByGroup
+                        .getOrDefault(fetch.group(), Collections.emptyNavigableMap())
+                        .higherEntry(fetch.endNanos());
+                if (next != null && findLossBefore(next.getValue()) < startNanos) {
+                    storedApplications.add(new Application(commit.startNanos(), startNanos, next.getValue()));
+                }
             }
         }
-        LowerBound appliedStartNanos = new LowerBound();
-        applications.forEach(appliedStartNanos::addObservation);
-        // With remote.ack.enable, old disks can lose a commit that was fetched but never acknowledged, and no gap shows
-        // it.
-        NavigableSet<Long> lossTimesNanos = index.remoteAckOnly ? index.diskLossTimesNanos : index.commitLossTimesNanos;
-
+        LowerBound storedStartNanos = createStartBound(index.remoteAckOnly ? storedApplications : List.of());
+        Map<Long, LowerBound> appliedStartNanosByLoss = applications.stream()
+                .collect(Collectors.groupingBy(
+                        application -> findLossBefore(application.startNanos()),
+                        Collectors.collectingAndThen(Collectors.toList(), CommitCheck::createStartBound)));
         for (CommitFetch fetch : fetches) {
             Commit commit = commitsById.get(fetch.commitId());
             boolean wasSent = commit == null
                     ? fetch.offset() == Event.NONE
                     : commit.offset() == fetch.offset() && commit.startNanos() < fetch.endNanos();
-            long overwriteNanos = appliedStartNanos.getValueBefore(fetch.startNanos());
+            long overwriteNanos = Math.max(
+                    storedStartNanos.getValueBefore(fetch.startNanos()),
+                    appliedStartNanosByLoss
+                            .getOrDefault(findLossBefore(fetch.endNanos()), new LowerBound())
+                            .getValueBefore(fetch.startNanos()));
             if (!wasSent) {
                 reportFetch(ViolationKind.UNSENT_COMMIT, fetch, commit);
-            } else if (getLatestEffectNanos(commit) < durableStartNanos.getValueBefore(fetch.startNanos())
-                    || (getLatestEffectNanos(commit) < overwriteNanos
-                            && lossTimesNanos
-                                    .subSet(overwriteNanos, Math.max(overwriteNanos, fetch.endNanos()))
-                                    .isEmpty())) {
+            } else if (getLatestEffectNanos(commit) < overwriteNanos) {
                 reportFetch(ViolationKind.LOST_COMMIT, fetch, commit);
             }
         }
+    }
+
+    /** Returns, for each time, the latest start of a commit that was known to be applied. */
+    private static LowerBound createStartBound(List<Application> applications) {
+        LowerBound startNanos = new LowerBound();
+        applications.stream()
+                .sorted(Comparator.comparingLong(Application::endNanos))
+                .forEach(application ->
+                        startNanos.addObservation(application.endNanos(), application.commitStartNanos()));
+        return startNanos;
+    }
+
+    private long findLossBefore(long timeNanos) {
+        return Objects.requireNonNullElse(lossTimesNanos.lower(timeNanos), -1L);
     }
 
     private long getLatestEffectNanos(@Nullable Commit commit) {

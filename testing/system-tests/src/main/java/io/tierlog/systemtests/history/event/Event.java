@@ -166,7 +166,13 @@ public sealed interface Event {
     record OutOfRange(String client, int partition, long startNanos, long endNanos, long offset, boolean truncated)
             implements Event {}
 
-    record FailedPoll(String client, long startNanos, long endNanos, Failure failure) implements Call {}
+    record FailedPoll(String client, long startNanos, long endNanos, Failure failure) implements Call {
+        /** Returns whether the failure is the client's own {@code java-position-race} of {@code docs/known-issues.md}. */
+        public boolean hasPositionRace() {
+            return failure.exceptionName().equals("IllegalStateException")
+                    && failure.message().startsWith("Cannot set a new position without a valid current position");
+        }
+    }
 
     /** ListOffsets. {@code targetTimestamp} is the parameter of {@link QueryKind#TIMESTAMP}. */
     record OffsetQuery(

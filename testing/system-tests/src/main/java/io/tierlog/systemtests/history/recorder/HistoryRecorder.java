@@ -136,11 +136,15 @@ public final class HistoryRecorder implements AutoCloseable {
         }
     }
 
-    /** Waits until a consumer has read a record that was sent after this call, or for two minutes. */
-    public void waitForNewRead() throws InterruptedException {
+    /** Waits until a consumer has read a record that was sent after this call, and fails after two minutes. */
+    public void waitForNewRead() throws InterruptedException, TimeoutException {
         BooleanSupplier hasTimedOut = context.startTimer(RecorderContext.COMPLETION_TIMEOUT);
         int firstRecordId = context.getNextRecordId();
-        while (context.getMaxReadRecordId() < firstRecordId && !hasTimedOut.getAsBoolean()) {
+        while (context.getMaxReadRecordId() < firstRecordId) {
+            if (hasTimedOut.getAsBoolean()) {
+                throw new TimeoutException("No consumer has read a record at or above recordId=%d within %s"
+                        .formatted(firstRecordId, RecorderContext.COMPLETION_TIMEOUT));
+            }
             Thread.sleep(10);
         }
     }

@@ -84,8 +84,16 @@ final class RecordingConsumer implements AutoCloseable {
             handleOutOfRange(exception, startNanos, context.getTimeNanos());
             return 0;
         } catch (RuntimeException exception) {
-            context.writeEvent(new Event.FailedPoll(
-                    client, startNanos, context.getTimeNanos(), RecorderContext.describeFailure(exception)));
+            Event.FailedPoll poll = new Event.FailedPoll(
+                    client, startNanos, context.getTimeNanos(), RecorderContext.describeFailure(exception));
+            context.writeEvent(poll);
+            if (poll.hasPositionRace()) {
+                // The failed poll has advanced the positions of other partitions, and has dropped their records.
+                consumer.assignment().stream()
+                        .filter(positions::containsKey)
+                        .forEach(partition ->
+                                consumer.seek(partition, Objects.requireNonNull(positions.get(partition))));
+            }
             Thread.sleep(POLL_TIMEOUT);
             return 0;
         }

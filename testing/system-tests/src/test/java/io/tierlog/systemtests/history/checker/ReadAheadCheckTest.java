@@ -323,6 +323,28 @@ class ReadAheadCheckTest extends CheckerFixture {
         assertViolations(LOST_COMMIT);
     }
 
+    @Test
+    void detectsTheLossOfACommitThatWasFetchedAfterTheLossOfEveryDisk() throws IOException {
+        addCommit(1, null);
+        addCommit(2, TIMEOUT);
+        addRollback(3, 0, 1, 2);
+        addCommitFetch(2);
+        addCommitFetch(1);
+        assertViolations(LOST_COMMIT);
+    }
+
+    @Test
+    void detectsTheLossOfAFetchedCommitThatPrecedesAnAcknowledgedOneOfAnotherPartition() throws IOException {
+        addCommit(1, null);
+        addCommit(2, TIMEOUT);
+        addCommitFetch(2);
+        events.add(new Event.PartitionCreation(advanceTime(), new Event.Partition("topic", 1, NONE)));
+        events.add(new Event.Commit("group", 1, 0, advanceTime(), advanceTime(), 3, 0, null));
+        addRollback(3, 0, 1, 2);
+        addCommitFetch(1);
+        assertThat(finishHistory(0, 0, 1, 2).getViolationKinds()).contains(LOST_COMMIT);
+    }
+
     private void addIsr(int... brokerIds) {
         events.add(new Event.IsrChange(0, advanceTime(), brokerIds));
     }
