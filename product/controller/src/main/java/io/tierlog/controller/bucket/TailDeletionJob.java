@@ -115,9 +115,8 @@ final class TailDeletionJob {
     private CompletableFuture<Void> sweepStream(MetadataImage image, TailStream stream) {
         long timeMs = image.clusterTimeMs();
         Sweeps sweeps = sweepsByStreamId.get(stream.streamId());
-        Progress progress = progressByStreamId.get(stream.streamId());
-        boolean isIncremental = progress != null
-                && stream.isWritable()
+        Progress progress = progressByStreamId.getOrDefault(stream.streamId(), new Progress(timeMs, Long.MAX_VALUE));
+        boolean isIncremental = stream.isWritable()
                 && progress.startSequence() < stream.trimSequence()
                 && timeMs - progress.fullSweepTimeMs() < FULL_SWEEP_INTERVAL.toMillis();
         // A PUT of the last window below the previous trim may have been in flight during that sweep.
