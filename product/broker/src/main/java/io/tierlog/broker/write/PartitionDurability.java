@@ -33,6 +33,7 @@ public final class PartitionDurability {
     private final DurabilityState state;
     private final OffsetWaiters waiters;
     private final StoreBackpressure backpressure;
+    private boolean followsSource;
     private boolean tickRequested;
     private boolean closed;
 
@@ -127,7 +128,13 @@ public final class PartitionDurability {
     }
 
     void onMetadataChanged() {
-        state.setMarginEnabled(!partition.getTopic().followsSource());
+        if (followsSource && !partition.getTopic().followsSource()) {
+            // A restore from an older snapshot would follow the source again, and skip no offset that was read.
+            cursor.requireSnapshot();
+            state.onStored(cursor.getStoredEndOffset(), cursor.isRestorable());
+        }
+        followsSource = partition.getTopic().followsSource();
+        state.setMarginEnabled(!followsSource);
         state.setReadsAhead(partition.getTopic().readsAheadOfBucket());
         cursor.updateMetadata(
                 partition.getRemoteLog(), partition.getTopic().config().remoteAckEnabled());

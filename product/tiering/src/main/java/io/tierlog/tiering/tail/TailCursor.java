@@ -99,12 +99,17 @@ public final class TailCursor {
         boolean maySkipUploads =
                 Math.min(newRemoteLog.endOffset(), newRemoteLog.getObsoleteEndOffset()) > remoteLog.endOffset();
         if (maySkipUploads || (isRemoteAckEnabled && !remoteAckEnabled)) {
-            requiredRound = shard.requireSnapshot(this);
+            requireSnapshot();
         }
         isBucketRequired |= isRemoteAckEnabled;
         remoteLog = newRemoteLog;
         remoteAckEnabled = isRemoteAckEnabled;
         confirmOffsets(newRemoteLog.endOffset());
+    }
+
+    /** Makes {@link #isRestorable} false, and pauses the uploads, until the bucket has the current metadata. */
+    public void requireSnapshot() {
+        requiredRound = shard.requireSnapshot(this);
     }
 
     /** Returns the exclusive end of the records that the bucket is known to have. */
