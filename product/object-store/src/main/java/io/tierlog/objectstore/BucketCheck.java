@@ -159,14 +159,13 @@ public final class BucketCheck {
         List<String> keys = ObjectListings.listObjects(store, key + ".listed-", _ -> true).join().stream()
                 .map(ObjectStore.ObjectSummary::key)
                 .toList();
-        if (!keys.equals(keys.stream().sorted().toList())) {
+        if (!keys.stream().sorted().toList().equals(listedKeys)) {
+            problems.add(new Problem(
+                    Severity.ERROR, "The store lists the keys %s, but has confirmed %s".formatted(keys, listedKeys)));
+        } else if (!keys.equals(listedKeys)) {
             problems.add(new Problem(
                     Severity.UNSUPPORTED,
                     "The store does not list in key order: %s. %s".formatted(keys, OTHER_STORE_ADVICE)));
-        } else if (!keys.equals(listedKeys)) {
-            problems.add(new Problem(
-                    Severity.ERROR,
-                    "The listing %s lacks objects that the store has confirmed: %s".formatted(keys, listedKeys)));
         }
     }
 

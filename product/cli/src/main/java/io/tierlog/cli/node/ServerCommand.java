@@ -11,6 +11,7 @@ import io.tierlog.server.ReaderProcess;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.Callable;
+import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine;
@@ -23,6 +24,9 @@ import picocli.CommandLine.Mixin;
         description = "Run one broker, controller or reader in the foreground. SIGTERM stops it gracefully.")
 public final class ServerCommand implements Callable<Integer> {
     private static final Logger LOG = LoggerFactory.getLogger(ServerCommand.class);
+
+    /** A late deletion by this node's previous process can make one check fail. */
+    private static final int MAX_CHECK_COUNT = 2;
 
     @Mixin
     ConfigOption configOption = new ConfigOption();
@@ -45,8 +49,7 @@ public final class ServerCommand implements Callable<Integer> {
 
     /** Only an unsupported store stops the node. With any other problem it can replicate and serve local data, and retries the store. */
     private static void checkBucket(NodeConfig config) {
-        if (reportProblems(config).stream()
-                .anyMatch(problem -> problem.severity() == BucketCheck.Severity.UNSUPPORTED)) {
+        if (IntStream.range(0, MAX_CHECK_COUNT).allMatch(_ -> hasUnsupportedStore(config))) {
             LOG.error(
                     "Stopping, because the store of bucket={} is not supported",
                     config.store().bucket());
@@ -54,7 +57,8 @@ public final class ServerCommand implements Callable<Integer> {
         }
     }
 
-    private static List<BucketCheck.Problem> reportProblems(NodeConfig config) {
+    /** Runs the check, and logs its problems. */
+    private static boolean hasUnsupportedStore(NodeConfig config) {
         try (ObjectStore store = S3ObjectStore.create(config, new Metrics())) {
             String probeName = config.role().name().toLowerCase(Locale.ROOT) + "-" + config.nodeId();
             List<BucketCheck.Problem> problems = BucketCheck.findProblems(
@@ -71,7 +75,7 @@ public final class ServerCommand implements Callable<Integer> {
                     LOG.warn("Bucket check: {}", problem.message());
                 }
             }
-            return problems;
+            return problems.stream().anyMatch(problem -> problem.severity() == BucketCheck.Severity.UNSUPPORTED);
         }
     }
 }
