@@ -139,6 +139,13 @@ groups:
         annotations:
           summary: "The consumer groups on {{ $labels.instance }} take {{ $value | humanizePercentage }} of their capacity"
           description: "New groups cannot commit from 100% on. Delete unused groups, or lower offsets.retention.ms."
+      - alert: TierlogSlowWrites
+        expr: tierlog_slow_writes == 1
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "Writes on {{ $labels.instance }} are slow or blocked, by this cause: {{ $labels.cause }} {{ $labels.follower }}"
+          description: "'tierlog status' has the measurements, names the producers, and says what to change."
       - alert: TierlogEventLoopDelay
         expr: tierlog_event_loop_max_lag_seconds > 0.25
         for: 10m

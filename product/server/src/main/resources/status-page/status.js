@@ -149,6 +149,8 @@ function renderSummary() {
   ].map(([name, value]) => createElement('div', '', createElement('dt', '', name), createElement('dd', '', value))));
   getElement('problem-section').hidden = cluster.problems.length === 0;
   updateChildren('problems', cluster.problems.map(createProblemItem));
+  getElement('slowdown-section').hidden = cluster.slowdowns.length === 0;
+  updateChildren('slowdowns', cluster.slowdowns.map(createProblemItem));
 }
 
 function createProblemItem({description, action}) {
@@ -337,7 +339,8 @@ async function refreshPage() {
   try {
     if (!document.hidden || !current) {
       await fetchStatus();
-      showHealth(...(current.cluster.healthy ? ['Healthy', 'good'] : ['Needs attention', 'critical']));
+      const availableHealth = current.cluster.slowdowns.length === 0 ? ['Healthy', 'good'] : ['Slow writes', 'warning'];
+      showHealth(...(current.cluster.healthy ? availableHealth : ['Needs attention', 'critical']));
       renderSummary();
       updateChildren('brokers', current.cluster.brokers.map(createBrokerRow));
       renderLatencies();

@@ -22,9 +22,15 @@ public enum ProduceStage {
 
     /** Returns this stage's histogram in {@code metrics}, which all callers share. Keep it in a field. */
     public Histogram createHistogram(Metrics metrics) {
-        return metrics.createHistogram(
-                METRIC_NAME,
-                Metrics.formatLabel("stage", name().toLowerCase(Locale.ROOT)),
-                "Duration of each stage of a Produce request");
+        return metrics.createHistogram(METRIC_NAME, formatLabel(), "Duration of each stage of a Produce request");
+    }
+
+    /** Returns the name of this stage's histogram with its label. */
+    public String formatSeriesName() {
+        return METRIC_NAME + "{" + formatLabel() + "}";
+    }
+
+    private String formatLabel() {
+        return Metrics.formatLabel("stage", name().toLowerCase(Locale.ROOT));
     }
 }

@@ -142,7 +142,7 @@ public final class BrokerProcess implements AutoCloseable {
                 links,
                 budget);
         try {
-            resources.addResource(server.startListener());
+            resources.addResource(server.startListener(http.getEventLoop()));
         } finally {
             // The broker is registered, so it hands over even if it cannot listen.
             resources.addResource(() -> handOverLeadership(broker));

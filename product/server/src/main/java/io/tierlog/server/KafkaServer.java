@@ -22,6 +22,7 @@ import io.tierlog.server.admin.ListPartitionReassignmentsHandler;
 import io.tierlog.server.api.DiskUsage;
 import io.tierlog.server.api.ShardMetadata;
 import io.tierlog.server.cluster.FindCoordinatorHandler;
+import io.tierlog.server.diagnosis.WriteMonitor;
 import io.tierlog.server.fetch.ForwardedOffsetsHandler;
 import io.tierlog.server.group.CoordinatorLocator;
 import io.tierlog.server.group.GroupAccess;
@@ -56,6 +57,7 @@ final class KafkaServer {
     private final GroupCoordinator coordinator;
     private final LinkService links;
     private final GroupLagMonitor lagMonitor;
+    private final WriteMonitor writeMonitor;
     private final ClientFrontend frontend;
     private final DiskUsage diskUsage;
 
@@ -77,19 +79,23 @@ final class KafkaServer {
         this.broker = broker;
         this.coordinator = coordinator;
         this.lagMonitor = new GroupLagMonitor(environment, broker::getImage, coordinator);
+        this.writeMonitor = new WriteMonitor(
+                config.nodeId(), environment.metrics(), broker.getTiering().getTailUploader(), broker::getImage);
         this.frontend = new ClientFrontend(environment, config, security, budget);
         this.administrationWorker = frontend.getAdministrationWorker();
         this.diskUsage = new DiskUsage(environment.disk(), config.dataDirectory(), administrationWorker);
     }
 
-    /** Starts listening on the configured addresses. */
-    KafkaListener startListener() throws IOException {
+    /** Starts listening on the configured addresses, and the diagnosis of slow writes on {@code monitorLoop}. */
+    KafkaListener startListener(EventLoop monitorLoop) throws IOException {
         frontend.recordDenials(broker.getLogServices().getFirst().getEventLoop(), broker.getControllerClient());
         ClientFrontend.RequestQueues queues = frontend.createQueues(this::createBackgroundTable);
         Function<LogService, KafkaListener.Shard> createShard = logService -> createShard(logService, queues);
-        return frontend.startListener(
+        KafkaListener listener = frontend.startListener(
                 broker.getLogServices().stream().map(createShard).toList(),
                 broker.getConnectionLoopServices().stream().map(createShard).toList());
+        monitorLoop.execute(() -> writeMonitor.start(monitorLoop, listener::takeLimitedProducers));
+        return listener;
     }
 
     /** Returns the handlers of the requests that readers forward. */
@@ -130,6 +136,7 @@ final class KafkaServer {
                 broker.getTiering()::getStatus,
                 broker.getHealth()::getUnreachableBrokerIds,
                 lagMonitor::getLags,
+                writeMonitor::getSlowdowns,
                 diskUsage,
                 environment.metrics(),
                 administrationWorker);

@@ -49,12 +49,13 @@ public final class StatusCommand extends ClientCommand {
 
     static String formatStatus(ClusterStatus status) {
         StringBuilder text = new StringBuilder("Cluster %s, generation %d: %s\n"
-                .formatted(status.clusterId(), status.generation(), status.healthy() ? "healthy" : "needs attention"));
+                .formatted(status.clusterId(), status.generation(), formatHealth(status)));
         text.append(formatControllers(status.controllers()))
                 .append(formatSummary(status))
                 .append(formatRecoveryPoint(status.brokers()))
                 .append(formatClocks(status.clocks()))
-                .append(formatProblems(status.problems()));
+                .append(formatProblems(status.problems()))
+                .append(formatProblems(status.slowdowns()));
         text.append('\n').append(formatBrokers(status.brokers()));
         if (!status.readers().isEmpty()) {
             text.append('\n').append(formatReaders(status.readers()));
@@ -86,6 +87,13 @@ public final class StatusCommand extends ClientCommand {
             }
         }
         return text.toString();
+    }
+
+    private static String formatHealth(ClusterStatus status) {
+        if (!status.healthy()) {
+            return "needs attention";
+        }
+        return status.slowdowns().isEmpty() ? "healthy" : "available, but writes are slow";
     }
 
     private static String formatControllers(List<ControllerStatus> controllers) {

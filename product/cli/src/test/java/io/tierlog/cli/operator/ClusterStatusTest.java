@@ -113,7 +113,8 @@ class ClusterStatusTest {
                 List.of(),
                 List.of(),
                 new TreeMap<>(),
-                new TreeMap<>());
+                new TreeMap<>(),
+                List.of());
     }
 
     @Test
@@ -171,7 +172,8 @@ class ClusterStatusTest {
                                 List.of(),
                                 List.of(),
                                 new TreeMap<>(),
-                                new TreeMap<>())),
+                                new TreeMap<>(),
+                                List.of())),
                 Map.of());
 
         assertThat(status.problems().getLast().action()).contains("Do not erase", "damaged object");
@@ -202,7 +204,8 @@ class ClusterStatusTest {
                 List.of(),
                 List.of(),
                 new TreeMap<>(),
-                new TreeMap<>());
+                new TreeMap<>(),
+                List.of());
 
         assertThat(findDiskAdvice(List.of(), List.of(), leader)).contains("Do not erase", "damaged");
     }

@@ -42,6 +42,7 @@ public final class PartitionLeader implements Leadership {
     private final Pacing pacing;
     private final ProbeCounter probes;
     private final TickQueue ticks;
+    private final LastFollowerSampler followerSampler;
     private final DiskBudget diskBudget;
     private final Consumer<PartitionLeader> subscriptionSource;
     private final Runnable commitListener;
@@ -72,6 +73,7 @@ public final class PartitionLeader implements Leadership {
             FollowerWarmUp warmUp,
             ProbeCounter probes,
             TickQueue ticks,
+            LastFollowerSampler followerSampler,
             DiskBudget diskBudget,
             Consumer<PartitionLeader> subscriptionSource,
             Runnable commitListener) {
@@ -93,6 +95,7 @@ public final class PartitionLeader implements Leadership {
         this.pacing = pacing;
         this.probes = probes;
         this.ticks = ticks;
+        this.followerSampler = followerSampler;
         this.diskBudget = diskBudget;
         this.subscriptionSource = subscriptionSource;
         this.commitListener = commitListener;
@@ -180,6 +183,7 @@ public final class PartitionLeader implements Leadership {
         log.appendAsLeader(batch);
         pacing.countAppend();
         pacing.getCommitTimer().recordAppend(log.getPartitionId(), log.getEndOffset());
+        followerSampler.recordAppend(log.getPartitionId(), log.getEndOffset());
         forEachLink(FollowerLink::offerEntries);
         if (commitState.mayBeFullyUploaded()) {
             proposeChanges();
@@ -341,7 +345,7 @@ public final class PartitionLeader implements Leadership {
         if (commitState.isCandidate(follower)) {
             proposeChanges();
         }
-        advanceHighWatermark();
+        advanceHighWatermark(follower.getBrokerId());
     }
 
     /**
@@ -362,6 +366,10 @@ public final class PartitionLeader implements Leadership {
 
     /** Moves the high watermark to the lowest offset that the leader and every required follower have synced. */
     public void advanceHighWatermark() {
+        advanceHighWatermark(LastFollowerSampler.NO_FOLLOWER);
+    }
+
+    private void advanceHighWatermark(int reportingFollowerId) {
 
         long offset = stopped || !(isEpochMarkerCommitted() || isEpochDurable())
                 ? CommitState.NO_COMMIT
@@ -372,6 +380,7 @@ public final class PartitionLeader implements Leadership {
         stalledTicks = 0;
         log.advanceHighWatermark(offset);
         pacing.getCommitTimer().recordCommit(log.getPartitionId(), offset);
+        followerSampler.recordCommit(log.getPartitionId(), offset, reportingFollowerId);
 
         forEachLink(FollowerLink::offerHighWatermark);
         commitListener.run();

@@ -42,6 +42,7 @@ public final class ShardLeaders {
     private final CommittedLogReporter committedLogReporter;
     private final ProbeCounter probes = new ProbeCounter();
     private final TickQueue ticks = new TickQueue();
+    private final LastFollowerSampler followerSampler;
     private final List<LeaderStream> streams = new ArrayList<>();
     private @Nullable Timer pacingTimer;
     private long lastFlushNanos;
@@ -69,6 +70,7 @@ public final class ShardLeaders {
         this.leaderLookup = leaderLookup;
         this.requests = new LeaderRequests(loop, controller, environment.metrics());
         this.committedLogReporter = new CommittedLogReporter(loop, cluster, controller);
+        this.followerSampler = new LastFollowerSampler(environment.clock(), environment.metrics());
         this.lastFlushNanos = environment.clock().getMonotonicNanos();
     }
 
@@ -85,6 +87,7 @@ public final class ShardLeaders {
                 warmUp,
                 probes,
                 ticks,
+                followerSampler,
                 diskBudget,
                 this::attachSubscriptions,
                 commitListener);
@@ -115,6 +118,7 @@ public final class ShardLeaders {
         }
         List.copyOf(streams).forEach(LeaderStream::onTick);
         ticks.runTasks();
+        followerSampler.onTick();
         committedLogReporter.onTick();
     }
 

@@ -63,6 +63,7 @@ public final class ClientConnection {
     private final long acceptNanos;
     private final ShardAffinity affinity = new ShardAffinity();
     private final WriteFrequency writeFrequency = new WriteFrequency();
+    private final WindowUsage windowUsage = new WindowUsage();
     private final RequestQueue requests;
 
     private ListenerShard shard;
@@ -176,6 +177,23 @@ public final class ClientConnection {
         if (affinity.recordRequest(loopIndex, shard.getIndex()) && shardState == null && !isClosed()) {
             migrationTarget = shard.getSibling(loopIndex);
         }
+    }
+
+    /** Records the start of a Produce request, and returns whether it should call {@link #reportFullWindow}. */
+    public boolean recordWindowUsage() {
+        return windowUsage.recordRequest(requests.getSize());
+    }
+
+    /** Reports the contents of a request whose producer nearly always has a full window. */
+    public void reportFullWindow(String clientId, int largestBatchBytes, long oldestTimestampMs) {
+        shard.getMetrics()
+                .limitedProducers()
+                .addProducer(
+                        this,
+                        clientId,
+                        windowUsage.getWindowSize(),
+                        largestBatchBytes,
+                        shard.getClock().getWallClockMillis() - oldestTimestampMs);
     }
 
     /** Returns whether this is a frequent writer that sends each request after the response to the previous one. */
@@ -387,6 +405,7 @@ public final class ClientConnection {
 
     /** Called once per sweep of the shard; returns the number of consecutive sweeps that have found no progress. */
     int countSweepsWithoutProgress(Duration sweepInterval, long stallSweepCount) {
+        windowUsage.recordSweep(awaitsAcknowledgement() && !throttled && !paced ? requests.getSize() : 0);
         // Only a Produce request waits for the broker; a fetch waits for as long as its client chooses.
         boolean waitsForServer = paced || admission.isWaiting() || awaitsAcknowledgement();
         // A trickled frame is throttled nearly all the time, by the pauses between its reads.

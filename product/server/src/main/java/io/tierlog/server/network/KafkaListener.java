@@ -130,6 +130,11 @@ public final class KafkaListener implements AutoCloseable {
         }
     }
 
+    /** Returns the producers that their own window has limited since the previous call. Thread-safe. */
+    public List<LimitedProducer> takeLimitedProducers() {
+        return metrics.limitedProducers().takeProducers();
+    }
+
     private void registerGauges(Metrics registry, ResponseBudget responseBudget) {
         registry.registerGauge("client_connections", "Open client connections", connectionCount::get);
         registry.registerGauge(

@@ -24,6 +24,7 @@ record ListenerMetrics(
         LongAdder invalidRequests,
         LongAdder evictedConnections,
         LongAdder migratedConnections,
+        LimitedProducers limitedProducers,
         AtomicLong nextLogNanos) {
     static final String REQUEST_BYTES_NAME = "client_request_bytes";
     static final String REQUEST_BYTES_HELP = "Incomplete frames and Produce requests in flight";
@@ -94,6 +95,7 @@ record ListenerMetrics(
                 metrics.createCounter("client_connections_evicted_total", "Stalled connections closed to free memory"),
                 metrics.createCounter(
                         "client_connections_migrated_total", "Connections moved to the shard that they write to"),
+                new LimitedProducers(),
                 new AtomicLong(System.nanoTime()));
     }
 }

@@ -1,9 +1,11 @@
 package io.tierlog.server.operator;
 
 import io.tierlog.broker.ReplicaStatus;
+import io.tierlog.server.diagnosis.Slowdown;
 import io.tierlog.server.lag.GroupLag;
 import io.tierlog.tiering.TieringStatus;
 import java.util.List;
+import java.util.Objects;
 import java.util.SortedMap;
 
 /**
@@ -24,4 +26,10 @@ public record BrokerDescription(
         List<Integer> unreachableBrokerIds,
         List<GroupLag> groupLags,
         SortedMap<String, Double> metrics,
-        SortedMap<String, List<Long>> histograms) {}
+        SortedMap<String, List<Long>> histograms,
+        List<Slowdown> slowdowns) {
+    public BrokerDescription {
+        // A broker of 0.2.0 sends none.
+        slowdowns = Objects.requireNonNullElse(slowdowns, List.of());
+    }
+}

@@ -7,6 +7,7 @@ import io.tierlog.common.io.Worker;
 import io.tierlog.metadata.wire.ReaderRegistration;
 import io.tierlog.server.api.DiskUsage;
 import io.tierlog.server.api.ShardMetadata;
+import io.tierlog.server.diagnosis.Slowdown;
 import io.tierlog.server.lag.GroupLag;
 import io.tierlog.tiering.TieringStatus;
 import java.util.Arrays;
@@ -25,6 +26,7 @@ public final class DescriptionOperations {
     private final Supplier<TieringStatus> tieringStatus;
     private final Supplier<List<Integer>> unreachableBrokerIds;
     private final Supplier<List<GroupLag>> groupLags;
+    private final Supplier<List<Slowdown>> slowdowns;
     private final DiskUsage diskUsage;
     private final Metrics registry;
     private final Worker worker;
@@ -37,6 +39,7 @@ public final class DescriptionOperations {
             Supplier<TieringStatus> tieringStatus,
             Supplier<List<Integer>> unreachableBrokerIds,
             Supplier<List<GroupLag>> groupLags,
+            Supplier<List<Slowdown>> slowdowns,
             DiskUsage diskUsage,
             Metrics registry,
             Worker worker) {
@@ -47,6 +50,7 @@ public final class DescriptionOperations {
         this.tieringStatus = tieringStatus;
         this.unreachableBrokerIds = unreachableBrokerIds;
         this.groupLags = groupLags;
+        this.slowdowns = slowdowns;
         this.diskUsage = diskUsage;
         this.registry = registry;
         this.worker = worker;
@@ -71,7 +75,8 @@ public final class DescriptionOperations {
                     unreachableBrokerIds.get(),
                     groupLags.get(),
                     metrics,
-                    describeHistograms());
+                    describeHistograms(),
+                    slowdowns.get());
         });
     }
 

@@ -79,6 +79,13 @@ final class PartitionAppend implements AppendCallback {
                 : Math.max(RecordBatches.getRecordCount(frame, recordsIndex), 0);
     }
 
+    /** Returns the timestamp of the first record, which is not validated yet. */
+    long getDeclaredTimestamp(ByteBuf frame) {
+        return recordsBytes < RecordBatches.HEADER_BYTES
+                ? RecordBatches.NO_TIMESTAMP
+                : RecordBatches.getBaseTimestamp(frame, recordsIndex);
+    }
+
     boolean hasZstdRecords(ByteBuf frame) {
         return recordsBytes >= RecordBatches.HEADER_BYTES
                 && RecordBatches.getCodecId(frame, recordsIndex) == CompressionType.ZSTD.id;

@@ -88,6 +88,16 @@ public final class ProduceExchange extends Exchange {
     @Override
     protected void start() {
         chargeQuota();
+        if (getConnection().recordWindowUsage() && !appends.isEmpty()) {
+            getConnection()
+                    .reportFullWindow(
+                            ProduceCodec.getClientId(frame, frameIndex),
+                            summarizeBatches().largestBatchBytes(),
+                            appends.stream()
+                                    .mapToLong(append -> append.getDeclaredTimestamp(frame))
+                                    .min()
+                                    .orElseThrow());
+        }
         // The extra count keeps the request incomplete while appends finish within their calls.
         pendingCount = appends.size() + 1;
         if (resolvePartitions()) {

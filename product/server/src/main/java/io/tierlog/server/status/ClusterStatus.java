@@ -11,6 +11,7 @@ import io.tierlog.metadata.BrokerRegistration;
 import io.tierlog.metadata.DemotionCause;
 import io.tierlog.metadata.PartitionHealth;
 import io.tierlog.runtime.system.ParallelCalls;
+import io.tierlog.server.diagnosis.Slowdown;
 import io.tierlog.server.lag.GroupLag;
 import io.tierlog.server.operator.BrokerDescription;
 import io.tierlog.server.operator.ClusterDescription;
@@ -26,18 +27,24 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** The controller's metadata joined with each broker's local state. This is the document of {@code status --json}. */
+/**
+ * The controller's metadata joined with each broker's local state. This is the document of {@code status --json}.
+ *
+ * @param slowdowns the causes of slow writes that are not severe enough to be among the {@code problems}
+ */
 public record ClusterStatus(
         UUID clusterId,
         int generation,
         boolean healthy,
         boolean controllerReachable,
         List<Problem> problems,
+        List<Problem> slowdowns,
         List<ControllerStatus> controllers,
         ClockStatus clocks,
         List<GroupLag> groupLags,
@@ -159,11 +166,12 @@ public record ClusterStatus(
                 .map(entry -> joinTopic(entry, replicas))
                 .toList();
         ClockStatus clocks = ClockStatus.fromDescriptions(cluster, descriptions);
-        List<Problem> problems = Stream.concat(
-                        Stream.concat(
-                                HealthCheck.findProblems(cluster, brokers, errors, topics).stream(),
-                                PeerReachability.findProblems(descriptions).stream()),
-                        clocks.findProblems().stream())
+        List<Problem> problems = Stream.of(
+                        HealthCheck.findProblems(cluster, brokers, errors, topics),
+                        listSlowdowns(descriptions, true),
+                        PeerReachability.findProblems(descriptions),
+                        clocks.findProblems())
+                .flatMap(List::stream)
                 .toList();
         return new ClusterStatus(
                 cluster.clusterId(),
@@ -171,6 +179,7 @@ public record ClusterStatus(
                 problems.isEmpty(),
                 cluster.controllerReachable(),
                 problems,
+                listSlowdowns(descriptions, false),
                 cluster.controllers(),
                 clocks,
                 descriptions.values().stream()
@@ -195,6 +204,16 @@ public record ClusterStatus(
                 .filter(topic -> topic.name().equals(name))
                 .flatMap(topic -> topic.partitions().stream())
                 .toList();
+    }
+
+    private static List<Problem> listSlowdowns(Map<Integer, BrokerDescription> descriptions, boolean isSevere) {
+        return new TreeMap<>(descriptions)
+                .values().stream()
+                        .flatMap(description -> description.slowdowns().stream())
+                        .filter(slowdown -> slowdown.severe() == isSevere)
+                        .sorted(Comparator.comparing(Slowdown::cause))
+                        .map(slowdown -> new Problem(slowdown.description(), slowdown.action()))
+                        .toList();
     }
 
     private record ReplicaKey(int brokerId, PartitionId partitionId) {}

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.tierlog.broker.ReplicaStatus;
 import io.tierlog.common.PartitionId;
 import io.tierlog.common.RequestException;
+import io.tierlog.server.diagnosis.Slowdown;
 import io.tierlog.server.lag.GroupLag;
 import io.tierlog.tiering.TieringStatus;
 import java.io.IOException;
@@ -52,7 +53,8 @@ class OperatorProtocolTest {
                 List.of(3),
                 List.of(new GroupLag("billing", "events", 8, 9)),
                 new TreeMap<>(Map.of("count", 2.0)),
-                new TreeMap<>(Map.of("call_seconds", List.of(0L, 3L))));
+                new TreeMap<>(Map.of("call_seconds", List.of(0L, 3L))),
+                List.of(new Slowdown(Slowdown.Cause.FOLLOWER, 3, true, "description", "action")));
         OperatorRequest.DescribeBroker request = new OperatorRequest.DescribeBroker();
         assertThat(OperatorProtocol.decodeResponse(request, ByteBuffer.wrap(OperatorProtocol.encodeResult(expected))))
                 .isEqualTo(expected);

@@ -160,6 +160,11 @@ public final class TailUploader {
         return writeCheck.isRequired() && isBlockedFor(BLOCKED_NANOS);
     }
 
+    /** Returns whether the store has overwritten an object with a conditional PUT, so that nothing is acknowledged. */
+    public boolean hasFoundIgnoredCondition() {
+        return writeCheck.hasFailed();
+    }
+
     /** Sends the PUT of a {@link StoreProbe}. Called after the first image. */
     public CompletableFuture<?> writeProbe() {
         return Futures.startOn(

@@ -1,0 +1,4 @@
+@NullMarked
+package io.tierlog.server.diagnosis;
+
+import org.jspecify.annotations.NullMarked;
