@@ -32,7 +32,7 @@ final class RemoteLogBuilder extends RemoteLogComponents {
     public RemoteLog buildRemoteLog() {
         detachedSegments = removeElements(detachedSegments, segment -> segment.startOffset() < endOffset);
         damagedRanges = removeElements(damagedRanges, range -> range.endOffset() <= retainedStartOffset);
-        queueDeferredDeletions(deletion -> deletion.endOffset() <= Math.min(retainedStartOffset, endOffset));
+        queueDeferredDeletions(deletion -> findEndOffset(deletion) <= Math.min(retainedStartOffset, endOffset));
         return super.buildRemoteLog();
     }
 
@@ -126,7 +126,13 @@ final class RemoteLogBuilder extends RemoteLogComponents {
         long newRetainedOffset =
                 ranges.isEmpty() ? newStartOffset : ranges.getFirst().startOffset();
         removeEntriesBelow(newRetainedOffset, Reason.EXPIRED);
+        boolean removesRecords = newRetainedOffset > retainedStartOffset;
         retainedStartOffset = newRetainedOffset;
+        // The end of such an object may be far below its bound, so it is deleted with its first record.
+        queueDeferredDeletions(deletion -> removesRecords
+                && deletion.endOffset() == DeferredDeletion.UNKNOWN_END_OFFSET
+                && deletion.object().startOffset() < retainedStartOffset
+                && isRedundant(deletion));
         if (newStartOffset < logStartOffset) {
             undeletedEndOffset = Math.max(undeletedEndOffset, logStartOffset);
         }
@@ -156,6 +162,9 @@ final class RemoteLogBuilder extends RemoteLogComponents {
             deletionSink.accept(new SingleObject(object), Reason.COMPACTED);
             queueDeferredDeletions(deletion -> deletion.object().equals(object));
         });
+        queueDeferredDeletions(deletion -> deletion.object().startOffset() < segment.endOffset()
+                && segment.startOffset() < findEndOffset(deletion)
+                && isRedundant(deletion));
         segments = removeElements(segments, isReplaced);
         openUploads = removeElements(openUploads, segment.toUpload()::equals);
         if (page == null) {
@@ -208,6 +217,10 @@ final class RemoteLogBuilder extends RemoteLogComponents {
     }
 
     void replacePlaceholder(List<RemoteSegment> entries) {
+        deferredDeletions = removeElements(
+                deferredDeletions,
+                deletion -> !deletion.isForFailedPut()
+                        && deletion.object().equals(entries.getFirst().toUpload()));
         segments = segments.stream()
                 .flatMap(segment -> segment.startOffset() == entries.getFirst().startOffset()
                         ? entries.stream()
@@ -234,6 +247,33 @@ final class RemoteLogBuilder extends RemoteLogComponents {
         detachedSegments.forEach(
                 segment -> deletionSink.accept(new SingleObject(segment.toUpload()), Reason.TOPIC_DELETED));
         queueDeferredDeletions(_ -> true);
+    }
+
+    /** Returns an upper bound of the object's end. One without a footer ends with its leader epoch, since no segment spans two. */
+    private long findEndOffset(DeferredDeletion deletion) {
+        return deletion.endOffset() != DeferredDeletion.UNKNOWN_END_OFFSET
+                ? deletion.endOffset()
+                : epochs.stream()
+                        .mapToLong(EpochStart::startOffset)
+                        .filter(offset -> offset > deletion.object().startOffset())
+                        .findFirst()
+                        .orElse(DeferredDeletion.UNKNOWN_END_OFFSET);
+    }
+
+    /** Returns whether the chain has passed a detached object, and lacks none of the retained records that it may have. */
+    private boolean isRedundant(DeferredDeletion deletion) {
+        long startOffset = deletion.object().startOffset();
+        boolean isPassed = deletion.endOffset() == DeferredDeletion.UNKNOWN_END_OFFSET
+                ? startOffset < endOffset
+                : deletion.endOffset() <= endOffset;
+        Stream<OffsetRange> placeholders = segments.stream()
+                .filter(segment -> !segment.hasFooter())
+                .map(segment -> new OffsetRange(segment.startOffset(), segment.endOffset()));
+        return !deletion.isForFailedPut()
+                && isPassed
+                && Stream.concat(Stream.concat(gaps.stream(), damagedRanges.stream()), placeholders)
+                        .noneMatch(range -> range.startOffset() < findEndOffset(deletion)
+                                && Math.max(startOffset, retainedStartOffset) < range.endOffset());
     }
 
     private void queueDeferredDeletions(Predicate<DeferredDeletion> isDue) {

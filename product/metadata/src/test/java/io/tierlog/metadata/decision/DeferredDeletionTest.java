@@ -3,6 +3,7 @@ package io.tierlog.metadata.decision;
 import static io.tierlog.metadata.decision.TestCluster.assertRefused;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tierlog.common.OffsetRange;
 import io.tierlog.common.PartitionId;
 import io.tierlog.metadata.DeferredDeletion;
 import io.tierlog.metadata.MetadataLimits;
@@ -18,8 +19,11 @@ import io.tierlog.metadata.rpc.ControllerRequest.ReportFailedPut;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class DeferredDeletionTest {
     private final TestCluster cluster = new TestCluster(3);
@@ -104,6 +108,103 @@ class DeferredDeletionTest {
         applyRecord(new MetadataRecord.SegmentCommitted(partition, detached));
 
         assertThat(listDeferredObjects()).isEmpty();
+    }
+
+    @Test
+    void deletesAReplacedObjectWithoutAFooterWithItsFirstOffsets() {
+        RemoteSegment damaged = restoreWithoutFooter(0);
+        commitSegment(0, 10, 0);
+        commitSegment(10, 20, 0);
+        assertThat(listDueObjects(Reason.DEFERRED)).isEmpty();
+
+        applyRecord(new MetadataRecord.LogStartAdvanced(partition, 10, -1));
+
+        assertThat(listDueObjects(Reason.DEFERRED)).containsExactly(damaged.toUpload());
+    }
+
+    @Test
+    void keepsAnObjectWithoutAFooterWhileItMayHaveTheRecordsOfAGap() {
+        RemoteSegment damaged = restoreWithoutFooter(0);
+        commitSegment(0, 5, 0);
+        applyRecord(new MetadataRecord.GapRecorded(partition, new OffsetRange(5, 100), false));
+        commitSegment(100, 110, 1);
+        applyRecord(new MetadataRecord.GapRecorded(partition, new OffsetRange(110, 200), false));
+
+        applyRecord(new MetadataRecord.LogStartAdvanced(partition, 5, -1));
+        assertThat(listDueObjects(Reason.DEFERRED)).isEmpty();
+
+        applyRecord(new MetadataRecord.LogStartAdvanced(partition, 100, -1));
+        assertThat(listDueObjects(Reason.DEFERRED)).containsExactly(damaged.toUpload());
+    }
+
+    @Test
+    void keepsAnObjectWithoutAFooterThatHasReplacedItsPlaceholder() {
+        RemoteSegment returned = cluster.createSegment(partition, 0, 10);
+        restoreSegments(RemoteSegment.createPlaceholder(returned.toUpload(), 1, 0));
+        applyRecord(new MetadataRecord.SegmentCommitted(
+                partition,
+                RemoteSegment.createPlaceholder(
+                        cluster.createSegment(partition, 0, 10).toUpload(), 10, 0)));
+        applyRecord(new MetadataRecord.PlaceholderReplaced(partition, List.of(returned)));
+
+        applyRecord(new MetadataRecord.LogStartAdvanced(partition, 5, -1));
+
+        assertThat(listDueObjects(Reason.DEFERRED)).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void deletesAReplacedObjectWhenCompactionRewritesItsOffsets(boolean hasFooter) {
+        RemoteSegment complete = cluster.createSegment(partition, 10, 20);
+        RemoteSegment replaced = hasFooter ? complete : RemoteSegment.createPlaceholder(complete.toUpload(), 11, 0);
+        restoreSegments(replaced);
+        commitSegment(0, 10, 0);
+        commitSegment(10, 20, 0);
+
+        compactSegments(0, 10);
+        assertThat(listDueObjects(Reason.DEFERRED)).isEmpty();
+
+        compactSegments(10, 20);
+        assertThat(listDueObjects(Reason.DEFERRED)).containsExactly(replaced.toUpload());
+    }
+
+    @Test
+    void keepsAReplacedObjectWithTheRecordsOfAGapThroughACompaction() {
+        restoreSegments(cluster.createSegment(partition, 10, 20));
+        commitSegment(0, 15, 0);
+        applyRecord(new MetadataRecord.GapRecorded(partition, new OffsetRange(15, 100), false));
+
+        compactSegments(0, 15);
+
+        assertThat(listDueObjects(Reason.DEFERRED)).isEmpty();
+    }
+
+    private RemoteSegment restoreWithoutFooter(long startOffset) {
+        RemoteSegment damaged = RemoteSegment.createPlaceholder(
+                cluster.createSegment(partition, startOffset, startOffset + 10).toUpload(), startOffset + 1, 0);
+        restoreSegments(damaged);
+        return damaged;
+    }
+
+    private void restoreSegments(RemoteSegment... segments) {
+        cluster.image = Restoration.createFirstImage(
+                cluster.image, 1, Map.of(partition, List.of(segments)), (_, segment) -> !segment.hasFooter());
+        cluster.sendRequest(new EnableDeletion());
+        assertThat(listDeferredObjects()).hasSameSizeAs(segments);
+    }
+
+    private void commitSegment(long startOffset, long endOffset, int dataEpoch) {
+        applyRecord(new MetadataRecord.SegmentCommitted(partition, createEntry(startOffset, endOffset, dataEpoch)));
+    }
+
+    private void compactSegments(long startOffset, long endOffset) {
+        applyRecord(new MetadataRecord.SegmentsReplaced(
+                partition, createEntry(startOffset, endOffset, RemoteSegment.COMPACTED_EPOCH), null));
+    }
+
+    private static RemoteSegment createEntry(long startOffset, long endOffset, int dataEpoch) {
+        return new RemoteSegment(
+                new UUID(dataEpoch, endOffset), 0, startOffset, endOffset, dataEpoch, 100, 0, 0, 100, 10, 0);
     }
 
     private RemoteSegment uploadAfterFailedPut() {
