@@ -27,6 +27,7 @@ Each file records one design decision or measurement: the problem, every option 
 - [failure-detection](failure-detection.md): Brokers stay connected to every controller.
 - [partial-failures](partial-failures.md): Blocked shards, unreachable replication ports and cut-off brokers.
 - [serving-lease](serving-lease.md): A broker serves under a lease from the controller or from a majority of the brokers, and deletions wait for it.
+- [diagnosis](diagnosis.md): Each broker names what makes its writes slow.
 - [demotion](demotion.md): Probes of constant size find a slow broker.
 - [warm-up](warm-up.md): A restarted broker joins most ISRs only after a warm-up with canary partitions.
 - [replica-placement](replica-placement.md): Replicas form groups of three brokers. Its first choice, a ring, is **superseded** except outside groups.
@@ -51,6 +52,7 @@ Each file records one design decision or measurement: the problem, every option 
 - [controller-disk-guards](controller-disk-guards.md): A controller with an empty or old disk does not vote.
 - [restore](restore.md): Verified snapshots, the checks before a restore, and the size of a gap.
 - [cluster-time](cluster-time.md): Ages are measured in monotonic time alone.
+- [other-stores](other-stores.md): Starts and elections without listings, Google Cloud Storage, and the stores that are refused.
 - [deletion-queue](deletion-queue.md): Objects enter the deletion queue when a metadata record is applied.
 - [reversible-deletion](reversible-deletion.md): Undelete, holds and purges.
 - [name-reuse](name-reuse.md): A topic continues above the offsets and leader epochs of the earlier topics of its name.
