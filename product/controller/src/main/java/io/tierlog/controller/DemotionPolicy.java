@@ -72,7 +72,7 @@ final class DemotionPolicy {
      * Advances by one tick, and returns the changes, which the caller must apply.
      *
      * @param getDelays returns the last report of a broker id, or null without a recent heartbeat
-     * @param getTraffic returns the bytes per second that a broker id receives and sends
+     * @param getTraffic returns the bytes per second that a broker id receives and replicates
      */
     List<Change> decideChanges(
             Collection<BrokerRegistration> brokers,
@@ -116,7 +116,8 @@ final class DemotionPolicy {
                 if (history.recentDelays.size() > PEER_TICKS) {
                     history.recentDelays.remove();
                 }
-                observations.add(new Observation(broker, delays, getTraffic.applyAsDouble(broker.brokerId()), history));
+                double traffic = getTraffic.applyAsDouble(broker.brokerId()) + 1e6 * delays.sentMegabytesPerSecond();
+                observations.add(new Observation(broker, delays, traffic, history));
             }
         }
         historiesByStartId = histories;

@@ -78,7 +78,7 @@ class DemotionPolicyTest {
         for (int tick = 0; tick < tickCount; tick++) {
             policy.decideChanges(
                             brokers.values(),
-                            id -> new BrokerDelays(1, List.of(slowIds).contains(id) ? 30 : peerRoundTripMs, 0),
+                            id -> new BrokerDelays(1, List.of(slowIds).contains(id) ? 30 : peerRoundTripMs, 0, 0),
                             getTraffic)
                     .forEach(change -> brokers.put(
                             change.broker().brokerId(), change.broker().withDemotionCause(change.cause())));

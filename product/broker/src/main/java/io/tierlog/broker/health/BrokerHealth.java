@@ -70,6 +70,7 @@ public final class BrokerHealth {
     private final LoopWatchdog watchdog;
     private final PeerMonitor peers;
     private final DelayProbes probes;
+    private final ResponseRate responseRate;
     private final TailUploader tailUploader;
     private final StoreProbe storeProbe;
     private long tickCount;
@@ -119,6 +120,7 @@ public final class BrokerHealth {
                 environment.network(), environment.clock(), loop, brokerId, metadataClient::isConnected);
         this.replicaCheck = replicaCheck;
         this.probes = new DelayProbes(environment, dataDirectory);
+        this.responseRate = new ResponseRate(environment.metrics(), clock);
         this.tailUploader = tailUploader;
         this.storeProbe = new StoreProbe(loop, tailUploader::writeProbe);
         this.hasAppends = hasAppends;
@@ -274,8 +276,13 @@ public final class BrokerHealth {
         if (probing != wasProbing) {
             probes.setEnabled(probing);
         }
+        int sentMegabytesPerSecond = responseRate.sampleMegabytesPerSecond();
         return probing
-                ? new BrokerDelays(probes.getMedianSyncMs(), peers.computeMedianRoundTripMs(), probes.getPausedMs())
+                ? new BrokerDelays(
+                        probes.getMedianSyncMs(),
+                        peers.computeMedianRoundTripMs(),
+                        probes.getPausedMs(),
+                        sentMegabytesPerSecond)
                 : BrokerDelays.NONE;
     }
 

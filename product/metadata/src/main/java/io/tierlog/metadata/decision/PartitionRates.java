@@ -46,7 +46,7 @@ public final class PartitionRates {
         image.forEachPartition((partitionId, partition) -> {
             List<Integer> replicas = partition.state().replicas();
             for (int brokerId : replicas) {
-                int transferCount = brokerId == partition.state().leaderId() ? replicas.size() + 1 : 1;
+                int transferCount = brokerId == partition.state().leaderId() ? replicas.size() : 1;
                 traffic.merge(brokerId, transferCount * getBytesPerSecond(partitionId), Double::sum);
             }
         });
@@ -58,7 +58,7 @@ public final class PartitionRates {
         return sample == null ? 0 : sample.recordsPerSecond() * sample.recordBytes();
     }
 
-    /** Returns the bytes per second that the broker received and sent at the last sample, assuming one consumer. */
+    /** Returns the bytes per second that the broker received and replicated at the last sample. */
     public double getBrokerTraffic(int brokerId) {
         return brokerTraffic.getOrDefault(brokerId, 0.0);
     }

@@ -84,7 +84,7 @@ class LeaderBalancerTest {
             measuredRates.sampleImage(cluster.image);
         }
         assertThat(measuredRates.getBytesPerSecond(partitionId)).isBetween(49_000.0, 50_001.0);
-        assertThat(measuredRates.getBrokerTraffic(1)).isEqualTo(4 * measuredRates.getBrokerTraffic(2));
+        assertThat(measuredRates.getBrokerTraffic(1)).isEqualTo(3 * measuredRates.getBrokerTraffic(2));
     }
 
     /** Creates ten partitions for each leader, and returns the first. */

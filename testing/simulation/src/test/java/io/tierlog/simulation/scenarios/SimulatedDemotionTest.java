@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tierlog.metadata.BrokerRegistration;
 import io.tierlog.metadata.DemotionCause;
+import io.tierlog.replication.leader.LastFollowerSampler;
 import io.tierlog.simulation.client.SimulatedProducer;
 import io.tierlog.simulation.cluster.SimulatedBroker;
 import io.tierlog.simulation.fault.Slowdown;
@@ -77,12 +78,48 @@ class SimulatedDemotionTest extends SimulatedScenarioFixture {
         assertNever("A broker was demoted", Duration.ofSeconds(60), this::hasDemotedBroker);
     }
 
+    @RepeatedTest(3)
+    void demotesALeaderOnlyAfterItsFanOutHasEnded() {
+        long endNanos = simulation.getNowNanos() + Duration.ofSeconds(20).toNanos();
+        // The simulator has no Kafka listener. This one sends a byte per nanosecond.
+        long startNanos = simulation.getNowNanos();
+        leader.getNode()
+                .getEnvironment()
+                .metrics()
+                .registerCounter(
+                        "client_sent_bytes_total", "", () -> Math.min(simulation.getNowNanos(), endNanos) - startNanos);
+        Slowdown.startSlowdown(simulation, leader.getNode(), cause);
+
+        assertNever("The loaded leader was demoted", Duration.ofSeconds(20), this::hasDemotedBroker);
+
+        simulation.runUntil(() -> getRegistration(leader).isDemoted(), Duration.ofSeconds(30));
+    }
+
     @RepeatedTest(6)
     void demotesNoBrokerThatIsSlowForLessThanASecond() {
         Slowdown slowdown = Slowdown.startSlowdown(simulation, leader.getNode(), cause);
         simulation.runFor(Duration.ofMillis(900));
         slowdown.endSlowdown();
         assertNever("A broker was demoted", Duration.ofSeconds(10), this::hasDemotedBroker);
+    }
+
+    @RepeatedTest(3)
+    void attributesSlowCommitsToTheSlowFollower() {
+        long fastNanos = sumWaitNanos(secondFollower);
+        long slowNanos = sumWaitNanos(firstFollower);
+
+        demoteBroker(firstFollower);
+
+        assertThat(sumWaitNanos(firstFollower) - slowNanos)
+                .isGreaterThan(2 * (sumWaitNanos(secondFollower) - fastNanos));
+    }
+
+    private long sumWaitNanos(SimulatedBroker follower) {
+        return leader.getNode().getEnvironment().metrics().getHistograms().stream()
+                .filter(metric -> (metric.name() + metric.formatLabels())
+                        .equals(LastFollowerSampler.formatSeriesName(follower.getBrokerId())))
+                .mapToLong(metric -> metric.histogram().getSumNanos())
+                .sum();
     }
 
     private Slowdown demoteBroker(SimulatedBroker broker) {

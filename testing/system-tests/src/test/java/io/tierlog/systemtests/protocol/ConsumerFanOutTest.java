@@ -47,11 +47,8 @@ class ConsumerFanOutTest {
     private static final int FETCH_VERSION = 17;
     private static final int MAX_WAIT_MS = 100_000;
 
-    /** Neither of two brokers is ever demoted. Of three, the loaded leader can be on a busy machine. */
-    private static final List<Integer> REPLICAS = List.of(1, 2);
-
     @RegisterExtension
-    static final TestCluster CLUSTER = new TestCluster().setControllerCount(1).setBrokerCount(REPLICAS.size());
+    static final TestCluster CLUSTER = new TestCluster().setControllerCount(1);
 
     private static TestClients clients;
     private static Endpoint leader;
@@ -79,7 +76,7 @@ class ConsumerFanOutTest {
 
     @Test
     void answers500WaitingFetchesAfterOneWriteOf1MbToEachOf16Partitions() throws Exception {
-        RawTopic topic = RawTopic.create(clients, 16, REPLICAS, Map.of());
+        RawTopic topic = RawTopic.create(clients, 16, Map.of());
         List<String> values = IntStream.range(0, 16)
                 .mapToObj(index -> createValue(index, 1_000_000))
                 .toList();
@@ -129,7 +126,7 @@ class ConsumerFanOutTest {
     @Test
     void deliversOne16MbRecordTo250StockConsumers() throws Exception {
         TopicPartition partition = new TopicPartition(
-                RawTopic.create(clients, 1, REPLICAS, Map.of("max.message.bytes", "16777216"))
+                RawTopic.create(clients, 1, Map.of("max.message.bytes", "16777216"))
                         .name(),
                 0);
         String value = createValue(0, 16_000_000);
@@ -162,7 +159,6 @@ class ConsumerFanOutTest {
         RawTopic topic = RawTopic.create(
                 clients,
                 1,
-                REPLICAS,
                 Map.of("max.message.bytes", "16777216", "local.retention.ms", evicted ? "1000" : "3600000"));
         MemoryRecords batch = RawTopic.createBatch(createValue(0, 16_000_000));
         try (RawConnection producer = new RawConnection(leader)) {
@@ -210,7 +206,7 @@ class ConsumerFanOutTest {
     @Test
     void deliversEveryRecordInOrderTo2000LiveConsumers() throws Exception {
         int partitionCount = 4;
-        RawTopic topic = RawTopic.create(clients, partitionCount, REPLICAS, Map.of());
+        RawTopic topic = RawTopic.create(clients, partitionCount, Map.of());
         // The sizes lie on both sides of the one from which responses share a buffer.
         List<String> values = IntStream.range(0, 40)
                 .mapToObj(index -> createValue(index, index % 5 == 0 ? 20_000 : 200))

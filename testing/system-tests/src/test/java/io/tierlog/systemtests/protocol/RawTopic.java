@@ -33,15 +33,9 @@ import org.apache.kafka.common.utils.Utils;
 record RawTopic(String name, Uuid topicId) {
     /** Creates a topic with a new name, all of whose partitions broker 1 leads. */
     static RawTopic create(TestClients clients, int partitionCount, Map<String, String> settings) throws Exception {
-        return create(clients, partitionCount, List.of(1, 2, 3), settings);
-    }
-
-    static RawTopic create(
-            TestClients clients, int partitionCount, List<Integer> replicas, Map<String, String> settings)
-            throws Exception {
         String name = "topic-" + UUID.randomUUID();
         Map<Integer, List<Integer>> assignments = new TreeMap<>();
-        IntStream.range(0, partitionCount).forEach(index -> assignments.put(index, replicas));
+        IntStream.range(0, partitionCount).forEach(index -> assignments.put(index, List.of(1, 2, 3)));
         clients.createTopic(new NewTopic(name, assignments).configs(settings));
         return new RawTopic(
                 name,
