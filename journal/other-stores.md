@@ -38,6 +38,8 @@ The model in `GoogleStoreModel` has the same author as the signer, and no publis
 | R2 has CRC32C only as a composite checksum | R2's page "S3 API compatibility" | True, but the table may describe only multipart uploads. A refused header now stops the node at its start |
 | MinIO ignored the condition without a read quorum | Its issue 21603 and pull request 21653 | True. No check can find it: repeating it would only sample the outage |
 | Ceph needed fixes | Its pull requests 69991 and 71584 | True, and they continued in 2026 |
+| SSE-KMS without a bucket key calls KMS for each PUT | The S3 User Guide and its API reference | True. The manual says to enable the key |
+| Azure has no S3 API | Only third parties, who all use a gateway | Refused by its host name |
 | The SDK refreshes credentials inside a call | Not checked again | The provider now refreshes in the background. That is untested, since it needs a credential service |
 
 A node stops only if two checks in a row find the store unsupported, and only for an explicit refusal: an outage must not stop a broker that can serve its disks. A broker cannot know whether any topic

@@ -73,16 +73,17 @@ final class WriteDiagnosis {
     static List<Slowdown> findSlowdowns(Input input) {
         WriteDiagnosis diagnosis = new WriteDiagnosis(input);
         diagnosis.checkBlockedWrites();
-        boolean lacksCpu = diagnosis.checkCpu(
-                        Cause.CPU,
-                        RUN_QUEUE,
-                        "its shards wait for a CPU",
-                        "Give the broker more CPUs, raise its CPU quota, or move other programs off its CPUs.")
-                | diagnosis.checkCpu(
-                        Cause.STEAL,
-                        STEAL,
-                        "the hypervisor withholds its CPUs",
-                        "Move the broker to a less loaded host, or to dedicated CPUs.");
+        boolean waitsInRunQueue = diagnosis.checkCpu(
+                Cause.CPU,
+                RUN_QUEUE,
+                "its shards wait for a CPU",
+                "Give the broker more CPUs, raise its CPU quota, or move other programs off its CPUs.");
+        boolean waitsForHypervisor = diagnosis.checkCpu(
+                Cause.STEAL,
+                STEAL,
+                "the hypervisor withholds its CPUs",
+                "Move the broker to a less loaded host, or to dedicated CPUs.");
+        boolean lacksCpu = waitsInRunQueue || waitsForHypervisor;
         diagnosis.checkStore(lacksCpu);
         // Without CPU time, a broker measures each of these as slow.
         if (!lacksCpu) {
