@@ -30,15 +30,19 @@ class SlowWritesTest {
                         .withUriPattern("/tail/"));
 
         var producer = clients.createProducer(
-                Map.of("client.id", "billing\n", "batch.size", 1, "max.in.flight.requests.per.connection", 1));
+                Map.of("client.id", "a\nb", "batch.size", 1, "max.in.flight.requests.per.connection", 1));
         try {
             for (int index = 0; index < 200; index++) {
                 producer.send(new ProducerRecord<>("events", "value"));
             }
             Conditions.waitUntil("both causes are found", () -> {
                 ClusterStatus status = ClusterStatus.fetchStatus(clients.getOperatorClient());
-                return status.problems().toString().contains("Broker 1 waits for a slow store")
-                        && status.slowdowns().toString().contains("'billing?' at 127.0.0.1");
+                if (!status.problems().toString().contains("Broker 1 waits for a slow store")
+                        || !status.slowdowns().toString().contains("'a?b' at 127.0.0.1")) {
+                    throw new IllegalStateException(
+                            "problems=%s, slowdowns=%s".formatted(status.problems(), status.slowdowns()));
+                }
+                return true;
             });
 
             Conditions.waitUntil(
