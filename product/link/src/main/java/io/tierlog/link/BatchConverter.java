@@ -5,11 +5,13 @@ import io.netty.buffer.Unpooled;
 import io.tierlog.common.format.RecordBatches;
 import io.tierlog.common.transaction.ProducerIds;
 import io.tierlog.common.transaction.TransactionMarkers;
+import io.tierlog.metadata.PartitionState;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.errors.CorruptRecordException;
 import org.apache.kafka.common.record.TimestampType;
 import org.apache.kafka.common.record.internal.ControlRecordType;
 import org.apache.kafka.common.record.internal.MemoryRecords;
@@ -39,11 +41,19 @@ final class BatchConverter {
      *
      * @throws KafkaException if a batch is corrupt or too large
      */
-    static List<ByteBuf> convertBatches(MemoryRecords records, long startOffset) {
+    static List<ByteBuf> convertBatches(MemoryRecords records, long startOffset, long highWatermark) {
         BatchConverter converter = new BatchConverter(startOffset, records.sizeInBytes());
         ByteBuf bytes = Unpooled.wrappedBuffer(records.buffer());
         for (RecordBatch batch : records.batches()) {
             batch.ensureValid();
+            // No checksum covers a base offset, and a wrong one would become a gap.
+            if (batch.lastOffset() >= highWatermark
+                    || batch.lastOffset() < batch.baseOffset()
+                    || batch.baseOffset() - startOffset > PartitionState.OFFSET_CEILING_DISTANCE) {
+                throw new CorruptRecordException(
+                        "The source has a batch with the offsets %d to %d, and highWatermark=%d"
+                                .formatted(batch.baseOffset(), batch.lastOffset(), highWatermark));
+            }
             converter.addBatch(batch, bytes.readSlice(batch.sizeInBytes()));
         }
         return converter.buffers;

@@ -36,14 +36,16 @@ import org.jspecify.annotations.Nullable;
 /** Blocking calls of the stock admin client to one cluster. It connects at the first call. Thread-safe. */
 final class ClusterClient implements AutoCloseable {
     static final int TIMEOUT_MS = 10_000;
+    /** A source that is a Tierlog cluster would refuse the group offsets of a reversal under {@link Link#CLIENT_ID}. */
+    private static final String SOURCE_CLIENT_ID = "tierlog-remote-link";
 
     private final Map<String, Object> settings;
     private @Nullable Admin admin;
     private boolean closed;
 
-    ClusterClient(Map<String, String> connectionSettings) {
+    ClusterClient(Map<String, String> connectionSettings, String clientId) {
         settings = new HashMap<>(connectionSettings);
-        settings.put(CommonClientConfigs.CLIENT_ID_CONFIG, Link.CLIENT_ID);
+        settings.put(CommonClientConfigs.CLIENT_ID_CONFIG, clientId);
         settings.put(CommonClientConfigs.METRIC_REPORTER_CLASSES_CONFIG, "");
         settings.put(CommonClientConfigs.ENABLE_METRICS_PUSH_CONFIG, false);
         settings.put(CommonClientConfigs.RECEIVE_BUFFER_CONFIG, Selectable.USE_DEFAULT_BUFFER_SIZE);
@@ -54,7 +56,7 @@ final class ClusterClient implements AutoCloseable {
     static ClusterClient createForSource(String bootstrapServers, Map<String, String> securitySettings) {
         Map<String, String> settings = new HashMap<>(securitySettings);
         settings.put(CommonClientConfigs.BOOTSTRAP_SERVERS_CONFIG, bootstrapServers);
-        return new ClusterClient(settings);
+        return new ClusterClient(settings, SOURCE_CLIENT_ID);
     }
 
     /** Returns the result of {@code future}, or throws its unchecked failure, or else a {@link KafkaException}. */

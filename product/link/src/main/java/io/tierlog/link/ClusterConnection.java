@@ -1,6 +1,5 @@
 package io.tierlog.link;
 
-import io.tierlog.metadata.Link;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -65,7 +64,7 @@ final class ClusterConnection implements AutoCloseable {
         client = ClientUtils.createNetworkClient(
                 config,
                 servers,
-                Link.CLIENT_ID,
+                config.getString(CommonClientConfigs.CLIENT_ID_CONFIG),
                 metrics,
                 "link",
                 logContext,

@@ -42,7 +42,9 @@ final class Exporter {
     private static final Duration POLL_TIMEOUT = Duration.ofMillis(200);
     private static final Duration PROBLEM_RETRY_DELAY = Duration.ofSeconds(30);
     private static final int MAX_BATCH_BYTES = 512 << 10;
-    private static final int MAX_FETCH_BYTES = 4 << 20;
+    /** For the fetches from all brokers together. */
+    private static final int MAX_FETCH_BYTES = 16 << 20;
+
     private static final int MAX_POLL_RECORD_COUNT = 10_000;
 
     private final LinkHost host;
@@ -70,7 +72,9 @@ final class Exporter {
         settings.put(ConsumerConfig.ISOLATION_LEVEL_CONFIG, "read_committed");
         settings.put(ConsumerConfig.AUTO_OFFSET_RESET_CONFIG, "none");
         settings.put(ConsumerConfig.ALLOW_AUTO_CREATE_TOPICS_CONFIG, false);
-        settings.put(ConsumerConfig.FETCH_MAX_BYTES_CONFIG, MAX_FETCH_BYTES);
+        settings.put(
+                ConsumerConfig.FETCH_MAX_BYTES_CONFIG,
+                MAX_FETCH_BYTES / host.getImage().brokers().size());
         settings.put(ConsumerConfig.FETCH_MAX_WAIT_MS_CONFIG, maxWaitMs);
         settings.put(ConsumerConfig.MAX_POLL_RECORDS_CONFIG, MAX_POLL_RECORD_COUNT);
         return new KafkaConsumer<>(settings, new ByteArrayDeserializer(), new ByteArrayDeserializer());

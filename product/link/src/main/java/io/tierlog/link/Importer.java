@@ -30,15 +30,20 @@ import org.jspecify.annotations.Nullable;
 
 /** Copies the partitions of one link that this broker leads. {@link #copyPartitions} runs on a thread of its own, which owns the state. */
 final class Importer {
-    /** The bytes that may await their acknowledgement, and also those that fetches in flight may ask for. */
+    /** For all links together: the bytes that may await their acknowledgement, and also those that fetches in flight may ask for. */
     private static final long WINDOW_BYTES =
             Math.min(32 << 20, Runtime.getRuntime().maxMemory() / 32);
 
     private static final int MAX_FETCH_BYTES = 4 << 20;
     private static final int MAX_PARTITION_FETCH_BYTES = 1 << 20;
     private static final int IDLE_WAIT_MS = 250;
-    /** The shortest wait for records, which also bounds the request rate to a source with a trickle of records. */
+    /** The wait for records while a partition that the fetch omits may soon need one. */
     private static final int BUSY_WAIT_MS = 20;
+
+    /** Each fetch lists all partitions, so one that has returned few bytes delays the next to the same leader. */
+    private static final long SMALL_FETCH_INTERVAL_NANOS = Duration.ofMillis(50).toNanos();
+
+    private static final int SMALL_FETCH_BYTES = 128 << 10;
 
     private static final long SCAN_INTERVAL_NANOS = Duration.ofMillis(100).toNanos();
     /** Later versions name topics only by id. */
@@ -54,6 +59,7 @@ final class Importer {
     private final LinkedHashSet<PartitionImport> fetchOrder = new LinkedHashSet<>();
 
     private final Map<PartitionId, PartitionImport> imports = new ConcurrentHashMap<>();
+    private final Map<Node, Long> nextFetchNanos = new HashMap<>();
     private Map<UUID, Topic> scannedTopics = Map.of();
     private long nextScanNanos = System.nanoTime();
     private volatile @Nullable ClusterConnection wakeUpTarget;
@@ -66,7 +72,7 @@ final class Importer {
     }
 
     ImportMeter.Rates getRates() {
-        return meter.getRates();
+        return imports.isEmpty() ? new ImportMeter.Rates(0, 0) : meter.getRates();
     }
 
     @Nullable
@@ -107,12 +113,14 @@ final class Importer {
             scanImage();
             setTopics(source, local);
         }
+        long windowBytes = WINDOW_BYTES / Math.max(1, host.getImage().links().size());
+        nextFetchNanos.values().removeIf(timeNanos -> nowNanos - timeNanos >= 0);
         List<PartitionImport> localReads = new ArrayList<>();
         List<PartitionImport> sourceReads = new ArrayList<>();
         boolean isPartitionOmitted = false;
         for (PartitionImport partition : fetchOrder) {
             PartitionImport.Phase phase = partition.getPhase(nowNanos);
-            boolean hasCapacity = partition.getPendingBytes() < WINDOW_BYTES / 2;
+            boolean hasCapacity = partition.getPendingBytes() < windowBytes / 2;
             isPartitionOmitted |= !hasCapacity;
             switch (phase) {
                 case IDLE -> partition.findEndOffset();
@@ -125,17 +133,17 @@ final class Importer {
                 case WAITING -> {}
             }
         }
-        sendFetches(local, localReads, WINDOW_BYTES, IDLE_WAIT_MS);
+        sendFetches(local, localReads, windowBytes, IDLE_WAIT_MS);
         String clusterId = source.getClusterId();
         if (clusterId != null && !clusterId.equals(link.source().clusterId())) {
             sourceReads.forEach(partition ->
                     partition.setProblem("The source's address leads to another cluster, with clusterId=" + clusterId));
             source.refreshMetadata();
-        } else if (meter.getPendingBytes() < WINDOW_BYTES && meter.getAllowedBytes() > 0) {
+        } else if (meter.getPendingBytes() < windowBytes && meter.getAllowedBytes() > 0) {
             sendFetches(
                     source,
                     sourceReads,
-                    Math.min(WINDOW_BYTES, meter.getAllowedBytes()),
+                    Math.min(windowBytes, meter.getAllowedBytes()),
                     isPartitionOmitted ? BUSY_WAIT_MS : IDLE_WAIT_MS);
         }
         local.poll(0);
@@ -205,7 +213,7 @@ final class Importer {
         }
         int maxBytes = Math.clamp(totalBytes / Math.max(1, fetchesByNode.size()), 1, MAX_FETCH_BYTES);
         fetchesByNode.forEach((node, fetches) -> {
-            if (connection.prepareNode(node)) {
+            if (!nextFetchNanos.containsKey(node) && connection.prepareNode(node)) {
                 sendFetch(connection, node, fetches, maxBytes, maxWaitMs);
             }
         });
@@ -228,6 +236,7 @@ final class Importer {
         short maxVersion = topicNames.containsKey(Uuid.ZERO_UUID)
                 ? LAST_FETCH_VERSION_WITH_NAMES
                 : ApiKeys.FETCH.latestVersion(false);
+        long startNanos = System.nanoTime();
         var _ = connection
                 .sendRequest(
                         node,
@@ -237,6 +246,12 @@ final class Importer {
                 .whenComplete((response, failure) -> tasks.add(() -> {
                     Map<TopicPartition, FetchResponseData.PartitionData> results =
                             failure == null ? indexResults((FetchResponse) response, topicNames) : Map.of();
+                    if (results.values().stream()
+                                    .mapToLong(FetchResponse::recordsSize)
+                                    .sum()
+                            < Math.min(SMALL_FETCH_BYTES, maxBytes)) {
+                        nextFetchNanos.put(node, startNanos + SMALL_FETCH_INTERVAL_NANOS);
+                    }
                     attempts.forEach((partition, attempt) -> {
                         FetchResponseData.PartitionData result = results.get(partition.getName());
                         if (failure != null) {

@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
 public final class LinkService implements AutoCloseable {
     private static final int MAX_TEXT_LENGTH = 10_000;
     private static final int MAX_LISTED_TOPIC_COUNT = 10;
+    private static final int REQUEST_THREAD_COUNT = 8;
     private static final Pattern ADDRESS_PATTERN = Pattern.compile("\\s*[\\w.:%\\[\\]-]+:\\d{1,5}\\s*");
 
     /** The options of a new link. {@code clientSettings} hold credentials. */
@@ -44,9 +45,9 @@ public final class LinkService implements AutoCloseable {
 
     private final LinkHost host;
     /** Owns {@link #workers}. Its thread exists only while it has work. */
-    private final ThreadPoolExecutor supervisor = createExecutor("link-supervisor");
+    private final ThreadPoolExecutor supervisor = createExecutor("link-supervisor", 1);
     /** Runs the requests that wait for a source. */
-    private final ThreadPoolExecutor requestExecutor = createExecutor("link-requests");
+    private final ThreadPoolExecutor requestExecutor = createExecutor("link-requests", REQUEST_THREAD_COUNT);
 
     private final Map<String, LinkWorker> workers = new TreeMap<>();
     private volatile Map<String, Link> knownLinks = Map.of();
@@ -118,10 +119,13 @@ public final class LinkService implements AutoCloseable {
     public CompletableFuture<LinkReport> describeLinks(@Nullable String name) {
         return CompletableFuture.supplyAsync(
                         () -> name == null ? List.copyOf(workers.values()) : List.of(requireWorker(name)), supervisor)
-                .thenApplyAsync(
-                        selected -> new LinkReport(
-                                selected.stream().map(LinkWorker::describeLink).toList()),
-                        requestExecutor);
+                .thenCompose(selected -> selected.stream()
+                        .map(worker ->
+                                CompletableFuture.supplyAsync(() -> Stream.of(worker.describeLink()), requestExecutor))
+                        .reduce(
+                                CompletableFuture.completedFuture(Stream.of()),
+                                (first, second) -> first.thenCombine(second, Stream::concat)))
+                .thenApply(entries -> new LinkReport(entries.toList()));
     }
 
     /** Makes one attempt; {@code topicName} is null for all topics of the link. */
@@ -142,14 +146,16 @@ public final class LinkService implements AutoCloseable {
         supervisor.execute(() -> updateWorkers(Map.of()));
     }
 
-    private static ThreadPoolExecutor createExecutor(String threadName) {
-        return new ThreadPoolExecutor(
-                0,
-                1,
+    private static ThreadPoolExecutor createExecutor(String threadName, int threadCount) {
+        ThreadPoolExecutor executor = new ThreadPoolExecutor(
+                threadCount,
+                threadCount,
                 1,
                 TimeUnit.MINUTES,
                 new LinkedBlockingQueue<>(),
                 Thread.ofPlatform().name(threadName).daemon().factory());
+        executor.allowCoreThreadTimeOut(true);
+        return executor;
     }
 
     private static void validateOptions(Options options) {

@@ -1,6 +1,7 @@
 package io.tierlog.link;
 
 import io.tierlog.common.RequestException;
+import io.tierlog.coordinator.OffsetsTopic;
 import io.tierlog.metadata.Link;
 import io.tierlog.metadata.Topic;
 import io.tierlog.metadata.rpc.ChangeOrigin;
@@ -25,6 +26,7 @@ import org.slf4j.LoggerFactory;
 /** The threads and clients of one link on one broker. Thread-safe. */
 final class LinkWorker implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(LinkWorker.class);
+    private static final String EXPORT_ACTIVITY = "The copy to the source";
     private static final Duration COPY_RETRY_DELAY = Duration.ofMillis(200);
     private static final Duration FAILURE_RETRY_DELAY = Duration.ofSeconds(1);
     private static final Duration SYNCHRONIZATION_INTERVAL = Duration.ofSeconds(5);
@@ -51,7 +53,7 @@ final class LinkWorker implements AutoCloseable {
         this.link = link;
         this.source = ClusterClient.createForSource(
                 link.source().bootstrapServers(), link.source().clientSettings());
-        this.local = new ClusterClient(host.localSettings());
+        this.local = new ClusterClient(host.localSettings(), Link.CLIENT_ID);
         this.importer = new Importer(host, link, source, local);
         this.exporter = new Exporter(host, link, source, local);
         this.topicSynchronizer = new TopicSynchronizer(host, link, source);
@@ -66,7 +68,7 @@ final class LinkWorker implements AutoCloseable {
                 Thread.ofPlatform()
                         .name("link-export")
                         .daemon()
-                        .unstarted(() -> repeatCopy("The copy to the source", exporter::copyPartitions)));
+                        .unstarted(() -> repeatCopy(EXPORT_ACTIVITY, exporter::copyPartitions)));
     }
 
     void startThreads() {
@@ -91,14 +93,14 @@ final class LinkWorker implements AutoCloseable {
         return runCutover(() -> {
             CutoverStep step = new Reversal(host, link, source, local, exporter)
                     .reverseTopics(() -> selectTopics(topicName), origin);
-            String failure = failures.get("The copy to the source");
+            String failure = failures.get(EXPORT_ACTIVITY);
             return step.outcome() == CutoverStep.Outcome.DONE || failure == null
                     ? step
                     : new CutoverStep(step.outcome(), List.of(), step.message() + "; last failure: " + failure);
         });
     }
 
-    /** Blocks while it queries the source. */
+    /** Blocks for a few seconds if the source does not answer. */
     LinkReport.Entry describeLink() {
         List<String> problems = new ArrayList<>(synchronizationProblems);
         failures.forEach((activity, failure) -> problems.add(activity + " has failed: " + failure));
@@ -147,6 +149,11 @@ final class LinkWorker implements AutoCloseable {
 
     private List<String> synchronizeTopicsAndGroups() {
         List<String> problems = new ArrayList<>();
+        if (host.getImage().getTopic(Topic.OFFSETS_TOPIC_NAME) == null) {
+            // Its coordinators abort the imported transactions that are open when the link is deleted. The next pass
+            // repeats a failure.
+            var _ = host.controller().sendRequest(OffsetsTopic.createRequest(host.getImage()));
+        }
         TopicSynchronizer.Result result = topicSynchronizer.synchronizeTopics();
         result.failures().forEach((name, failure) -> problems.add("Topic '%s': %s".formatted(name, failure)));
         result.skippedSettings()

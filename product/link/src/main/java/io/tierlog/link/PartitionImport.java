@@ -7,7 +7,6 @@ import io.tierlog.common.PartitionId;
 import io.tierlog.common.RequestException;
 import io.tierlog.common.TopicIds;
 import io.tierlog.common.format.RecordBatches;
-import io.tierlog.common.io.Futures;
 import io.tierlog.metadata.Partition;
 import io.tierlog.metadata.Topic;
 import io.tierlog.metadata.rpc.ControllerRequest;
@@ -23,7 +22,6 @@ import java.util.function.Consumer;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
-import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.MemoryRecords;
@@ -32,12 +30,15 @@ import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.requests.FetchRequest;
 import org.apache.kafka.common.requests.FetchResponse;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The copy of one partition in one local leader epoch. It stores no position: it resumes at the end of the log, once the source has
  * the same last record. From then on, the source's leader epochs reveal a truncation. Owned by the importer's thread.
  */
 final class PartitionImport {
+    private static final Logger LOG = LoggerFactory.getLogger(PartitionImport.class);
     private static final int APPEND_TIMEOUT_MS = 30_000;
     private static final long RETRY_DELAY_NANOS = Duration.ofMillis(250).toNanos();
 
@@ -211,7 +212,7 @@ final class PartitionImport {
             }
             phase = Phase.COPYING;
         }
-        BatchConverter.convertBatches(records, endOffset).forEach(this::appendBatches);
+        BatchConverter.convertBatches(records, endOffset, sourceEndOffset).forEach(this::appendBatches);
         lastSourceEpoch =
                 records.lastBatch().map(RecordBatch::partitionLeaderEpoch).filter(epoch -> epoch >= 0);
     }
@@ -290,19 +291,22 @@ final class PartitionImport {
         pauseCopy(RETRY_DELAY_NANOS);
     }
 
-    /** It repeats the request until an image has the reason, which ends this object. */
+    /** The image that has the reason ends this object. */
     private void stopCopy(String reason) {
+        LOG.warn("The link stops copying partition={}: {}", name, reason);
         problem = reason;
         attempt++;
         phase = Phase.WAITING;
+        sendStop(new ControllerRequest.StopImport(partitionId, reason));
+    }
+
+    private void sendStop(ControllerRequest.StopImport request) {
         var _ = host.controller()
-                .sendRequest(new ControllerRequest.StopImport(partitionId, reason))
+                .sendRequest(request)
                 .whenCompleteAsync(
                         (_, failure) -> {
-                            if (failure != null
-                                    && !(Futures.unwrapCause(failure) instanceof RequestException refusal
-                                            && !(refusal.getError().exception() instanceof RetriableException))) {
-                                stopCopy(reason);
+                            if (failure != null) {
+                                sendStop(request);
                             }
                         },
                         CompletableFuture.delayedExecutor(1, TimeUnit.SECONDS, executor));

@@ -37,8 +37,8 @@ class BatchConverterTest {
 
     /** Also checks that the batches are consecutive and intact. */
     private static MemoryRecords convertBatches(MemoryRecords records, long startOffset) throws Exception {
-        ByteBuf batches = Unpooled.copiedBuffer(
-                BatchConverter.convertBatches(records, startOffset).toArray(ByteBuf[]::new));
+        ByteBuf batches = Unpooled.copiedBuffer(BatchConverter.convertBatches(records, startOffset, Long.MAX_VALUE)
+                .toArray(ByteBuf[]::new));
         RecordBatches.verifyBatches(batches, startOffset, RecordBatches.ANY_EPOCH);
         return MemoryRecords.readableRecords(batches.nioBuffer());
     }
@@ -109,6 +109,15 @@ class BatchConverterTest {
     void refusesACorruptBatch() {
         MemoryRecords records = createBatch(RecordBatch.MAGIC_VALUE_V2, Compression.NONE, 0);
         records.buffer().put(records.sizeInBytes() - 2, (byte) 1);
-        assertThatThrownBy(() -> BatchConverter.convertBatches(records, 0)).isInstanceOf(CorruptRecordException.class);
+        assertThatThrownBy(() -> BatchConverter.convertBatches(records, 0, 1))
+                .isInstanceOf(CorruptRecordException.class);
+    }
+
+    @Test
+    void refusesABaseOffsetAboveTheHighWatermark() {
+        MemoryRecords records = createBatch(RecordBatch.MAGIC_VALUE_V2, Compression.NONE, 0);
+        records.buffer().putLong(0, 1 << 20);
+        assertThatThrownBy(() -> BatchConverter.convertBatches(records, 0, 1))
+                .isInstanceOf(CorruptRecordException.class);
     }
 }

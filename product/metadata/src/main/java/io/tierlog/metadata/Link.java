@@ -20,7 +20,7 @@ public record Link(
         long maxBytesPerSecond,
         boolean ageFromTimestamps,
         List<String> promotedTopics) {
-    /** The client id of every connection of a link. Group coordinators accept its commits only for topics that follow a source. */
+    /** The client id of a link in its own cluster. Group coordinators accept its commits only for topics that follow a source. */
     public static final String CLIENT_ID = "tierlog-link";
 
     /** {@code clientSettings} hold credentials, so they appear in no text. */

@@ -123,8 +123,8 @@ final class LinkDecisions {
     }
 
     void stopImport(PartitionId partitionId, String reason) {
-        entry.requirePartition(partitionId);
-        TopicLink link = entry.requireTopic(partitionId.topicId()).link();
+        Topic topic = entry.getImage().getTopic(partitionId.topicId());
+        TopicLink link = topic == null ? null : topic.link();
         if (link != null
                 && link.state() == State.FOLLOWING
                 && !link.stopReasons().containsKey(partitionId.index())) {

@@ -36,6 +36,7 @@ import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.config.ConfigResource;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.MethodOrderer;
@@ -95,38 +96,32 @@ class LinkTest {
                 .contains("Authentication failed")
                 .doesNotContain(SourceKafka.PASSWORD);
         createLink("move", SourceKafka.PASSWORD).requireSuccess();
-        try (var producer = createTransactionalProducer(kafka);
-                var writer = new BackgroundWriter(producer, orders)) {
-            writer.awaitProgress();
-            CLUSTER.killNodes(tierlog.findLeader(orders));
-            createSourceTopic(lateTopic, List.of(1), Map.of());
-            kafka.getAdmin()
-                    .createPartitions(Map.of(orders.topic(), NewPartitions.increaseTo(2)))
-                    .all()
-                    .get();
-            source.restartWithoutRecords(new TopicPartition("none", 0));
-            CLUSTER.startNodes();
-            CLUSTER.getStoreFaults().setRules(FaultRule.injectFault(Fault.SERVER_ERROR));
-            writer.awaitProgress();
-
-            CLUSTER.getStoreFaults().setRules();
-            kafka.produceValues(lateTopic, createValues("late", 10));
-            kafka.produceValues(latePartition, createValues("late", 10));
-            assertThat(runLink("promote", "move", "--timeout-seconds=1")
-                            .requireExitCode(1)
-                            .stderr())
-                    .contains("still gets records in " + orders);
-        }
-        try (var producer = createTransactionalProducer(kafka)) {
-            producer.beginTransaction();
-            producer.send(new ProducerRecord<>(orders.topic(), 0, "open", "open"))
-                    .get();
+        try (var openProducer = createTransactionalProducer(kafka)) {
+            try (var producer = createTransactionalProducer(kafka);
+                    var writer = new BackgroundWriter(producer, orders)) {
+                writer.awaitProgress();
+                CLUSTER.killNodes(tierlog.findLeader(orders));
+                createSourceTopic(lateTopic, List.of(1), Map.of());
+                kafka.getAdmin()
+                        .createPartitions(Map.of(orders.topic(), NewPartitions.increaseTo(2)))
+                        .all()
+                        .get();
+                source.restartWithoutRecords(new TopicPartition("none", 0));
+                CLUSTER.startNodes();
+                CLUSTER.getStoreFaults().setRules(FaultRule.injectFault(Fault.SERVER_ERROR));
+                writer.awaitProgress();
+                CLUSTER.getStoreFaults().setRules();
+                kafka.produceValues(lateTopic, createValues("late", 10));
+                kafka.produceValues(latePartition, createValues("late", 10));
+                openProducer.beginTransaction();
+                openProducer
+                        .send(new ProducerRecord<>(orders.topic(), 0, "open", "open"))
+                        .get();
+                waitForRefusedPromotion("still gets records in " + orders);
+            }
+            waitForRefusedPromotion("open transaction in " + orders);
             waitForEqualRecords(orders, keys, lateTopic, latePartition);
-            assertThat(runLink("promote", "move", "--timeout-seconds=1")
-                            .requireExitCode(1)
-                            .stderr())
-                    .contains("open transaction in " + orders);
-            producer.commitTransaction();
+            openProducer.commitTransaction();
         }
         assertThatThrownBy(() -> tierlog.produceValues(orders, List.of("refused")))
                 .hasMessageContaining("link 'move'");
@@ -139,7 +134,7 @@ class LinkTest {
                 .doesNotContain("min.insync.replicas=1");
 
         commitOffset(kafka, "billing", orders, 77);
-        runLink("promote", "move").requireSuccess();
+        completeCutover("promote", "move");
         assertThat(fetchOffset(tierlog, "billing", orders)).isEqualTo(77);
         waitForEqualRecords(orders, keys, lateTopic, latePartition);
         long promotionOffset = kafka.getOffset(orders, OffsetSpec.latest());
@@ -161,13 +156,20 @@ class LinkTest {
 
     /** The exporting broker is killed while transactions continue. */
     private static void reverseUnderLoad(TopicPartition orders) throws Exception {
-        try (var producer = createTransactionalProducer(tierlog);
+        try (var openProducer = createTransactionalProducer(tierlog);
+                var producer = createTransactionalProducer(tierlog);
                 var writer = new BackgroundWriter(producer, orders)) {
             writer.awaitProgress();
             long promotionOffset = kafka.getOffset(orders, OffsetSpec.latest());
+            // The open transaction prevents the completion even if the writer stalls.
+            openProducer.beginTransaction();
+            openProducer
+                    .send(new ProducerRecord<>(orders.topic(), 1, "open", "open"))
+                    .get();
             runLink("reverse", "move", "--timeout-seconds=1").requireExitCode(1);
             Conditions.waitUntil(
                     "the source has records", () -> kafka.getOffset(orders, OffsetSpec.latest()) > promotionOffset);
+            openProducer.abortTransaction();
             CLUSTER.killNodes(NodeName.nameBroker(1));
             writer.awaitProgress();
             CLUSTER.startNodes();
@@ -175,7 +177,7 @@ class LinkTest {
         List<ConsumerRecord<String, String>> committed = readRecords(tierlog, orders, "read_committed");
         int groupIndex = committed.size() - 7;
         commitOffset(tierlog, "billing", orders, committed.get(groupIndex).offset());
-        runLink("reverse", "move").requireSuccess();
+        completeCutover("reverse", "move");
         List<ConsumerRecord<String, String>> returned = readRecords(kafka, orders, "read_committed");
         assertThat(returned.stream().map(LinkTest::formatContent).toList())
                 .isEqualTo(committed.stream().map(LinkTest::formatContent).toList());
@@ -286,7 +288,7 @@ class LinkTest {
         waitForEqualRecords(intact);
         assertThat(waitForStop("loss", replaced)).contains("another record at offset=19");
         assertThat(waitForStop("loss", expired)).contains("does not have offset=20");
-        runLink("promote", "loss", "--topic=" + intact.topic()).requireSuccess();
+        completeCutover("promote", "loss", "--topic=" + intact.topic());
         assertThat(tierlog.produceValues(intact, List.of("own"))).containsExactly(60L);
     }
 
@@ -299,6 +301,22 @@ class LinkTest {
     private static CommandResult runLink(String subcommand, String name, String... options) throws Exception {
         return CLUSTER.runCommand(Stream.concat(Stream.of("link", subcommand, "--name=" + name), Stream.of(options))
                 .toArray(String[]::new));
+    }
+
+    private static void waitForRefusedPromotion(String reason) throws Exception {
+        Conditions.waitUntil(
+                "the promotion is refused with: " + reason,
+                () -> runLink("promote", "move", "--timeout-seconds=1")
+                        .requireExitCode(1)
+                        .stderr()
+                        .contains(reason));
+    }
+
+    /** On a slow machine, the command can give up before a restarted broker answers. */
+    private static void completeCutover(String subcommand, String name, String... options) throws Exception {
+        Conditions.waitUntil(
+                "link " + subcommand + " succeeds",
+                () -> runLink(subcommand, name, options).exitCode() == 0);
     }
 
     /** Returns the reason. */
@@ -346,8 +364,13 @@ class LinkTest {
     }
 
     private static KafkaProducer<String, String> createTransactionalProducer(TestClients clients) {
-        var producer = clients.createProducer(
-                Map.of("transactional.id", "writer", "compression.type", "lz4", "transaction.timeout.ms", 600_000));
+        var producer = clients.createProducer(Map.of(
+                "transactional.id",
+                Uuid.randomUuid().toString(),
+                "compression.type",
+                "lz4",
+                "transaction.timeout.ms",
+                600_000));
         producer.initTransactions();
         return producer;
     }
