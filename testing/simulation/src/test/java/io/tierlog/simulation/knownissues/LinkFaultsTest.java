@@ -74,6 +74,16 @@ class LinkFaultsTest extends KnownIssueFixture {
     }
 
     @Test
+    void skipsNoOffsetOfALinkedTopic() {
+        killBrokers(ALL_BROKERS);
+        recoverPartitions();
+
+        assertThat(getState(orders).getSkipTarget()).isZero();
+        importRecord(1, "next");
+        assertThat(consumeValues(orders)).containsOnlyKeys(0L, 1L);
+    }
+
+    @Test
     void acknowledgesAWriteAfterThePromotion() {
         endLink(false);
         assertThat(produceValue(orders, "first")).isEqualTo(1);
