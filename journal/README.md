@@ -22,7 +22,7 @@ Each file records one design decision or measurement: the problem, every option 
 - [replication-protocol](replication-protocol.md): Followers pull on one stream per pair of shards, with only the partitions that changed.
 - [node-transport](node-transport.md): Frames between nodes are read without cumulating copies.
 - [eligible-replicas](eligible-replicas.md): Who may lead after the ISR has shrunk or every replica has restarted.
-- [surviving-copies](surviving-copies.md): Committed offsets, returning directories and recoveries that give up no copy.
+- [surviving-copies](surviving-copies.md): Committed offsets, returning directories and recoveries that give up no copy. Its periodic records are **superseded** by progress-reports.
 - [local-history](local-history.md): A returning follower keeps its log, and replicas serve each other in a store outage.
 - [failure-detection](failure-detection.md): Brokers stay connected to every controller.
 - [partial-failures](partial-failures.md): Blocked shards, unreachable replication ports and cut-off brokers.
@@ -50,7 +50,9 @@ Each file records one design decision or measurement: the problem, every option 
 ## Metadata and operation
 
 - [controller-disk-guards](controller-disk-guards.md): A controller with an empty or old disk does not vote.
-- [restore](restore.md): Verified snapshots, the checks before a restore, and the size of a gap.
+- [restore](restore.md): Verified snapshots, the checks before a restore, and the size of a gap. Its two snapshots for each change are **superseded** by metadata-increments.
+- [metadata-increments](metadata-increments.md): The bucket gets the metadata log in increments with two copies, which a new active controller continues.
+- [progress-reports](progress-reports.md): The leaders' progress stays in the active controller's memory, and enters the log only where the bucket is no proof.
 - [cluster-time](cluster-time.md): Ages are measured in monotonic time alone.
 - [other-stores](other-stores.md): Starts and elections without listings, Google Cloud Storage, and the stores that are refused.
 - [deletion-queue](deletion-queue.md): Objects enter the deletion queue when a metadata record is applied.

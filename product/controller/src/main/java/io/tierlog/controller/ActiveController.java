@@ -11,11 +11,15 @@ import io.tierlog.common.io.Worker;
 import io.tierlog.controller.bucket.BucketJobs;
 import io.tierlog.controller.consensus.ConsensusLog;
 import io.tierlog.metadata.BrokerRegistration;
+import io.tierlog.metadata.CommittedLog;
 import io.tierlog.metadata.MetadataImage;
+import io.tierlog.metadata.MetadataPosition;
 import io.tierlog.metadata.codec.MetadataCodec;
 import io.tierlog.metadata.decision.DecisionInputs;
 import io.tierlog.metadata.decision.EntryBuilder;
 import io.tierlog.metadata.decision.LogReports;
+import io.tierlog.metadata.decision.PartitionIndex;
+import io.tierlog.metadata.decision.ProgressTable;
 import io.tierlog.metadata.rpc.BrokerStart;
 import io.tierlog.metadata.rpc.ControllerRequest;
 import io.tierlog.metadata.rpc.ProposalPriority;
@@ -28,6 +32,7 @@ import io.tierlog.metadata.wire.LogEntry;
 import io.tierlog.metadata.wire.ReaderRegistration;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
@@ -78,6 +83,7 @@ final class ActiveController implements BucketJobs.Host {
     private final RunningClock runningClock;
     private final ClusterClock clusterClock;
     private final BucketJobs.Factory bucketJobsFactory;
+    private final DeltaHistory history;
     private final Owner owner;
     private final long term;
     private final ControllerConfig config;
@@ -90,6 +96,7 @@ final class ActiveController implements BucketJobs.Host {
     private final ProposalQueue proposals;
     private final RepeatedReports repeatedReports;
     private final LogReports logReports = new LogReports();
+    private final ProgressTable progress = new ProgressTable();
     private final SessionSynchronizer synchronizer;
     private final PeriodicDecisions periodicDecisions;
     private final RecentChanges recentChanges;
@@ -112,6 +119,7 @@ final class ActiveController implements BucketJobs.Host {
         this.runningClock = runningClock;
         this.clusterClock = clusterClock;
         this.bucketJobsFactory = bucketJobsFactory;
+        this.history = history;
         this.owner = owner;
         this.term = term;
         this.config = config;
@@ -134,6 +142,8 @@ final class ActiveController implements BucketJobs.Host {
                         detector::cannotReach,
                         detector::getStoreAccess,
                         logReports,
+                        progress,
+                        new PartitionIndex(),
                         clusterClock::getMaxTimeMs,
                         this::computeMedianClockMs,
                         config.deletionDelay().toMillis()),
@@ -142,7 +152,8 @@ final class ActiveController implements BucketJobs.Host {
         this.repeatedReports = new RepeatedReports(logReports, proposals);
         this.synchronizer = new SessionSynchronizer(
                 history, worker, config.snapshotChunkBytes(), environment.fatalErrorHandler(), loop);
-        this.periodicDecisions = new PeriodicDecisions(config, runningClock, clusterClock, loop, proposals, detector);
+        this.periodicDecisions =
+                new PeriodicDecisions(config, runningClock, clusterClock, loop, proposals, detector, progress);
     }
 
     void start() {
@@ -221,7 +232,7 @@ final class ActiveController implements BucketJobs.Host {
         }
         propagation.handleDelta(entry);
         if (bucketJobs != null) {
-            bucketJobs.handleRecords(entry.records());
+            bucketJobs.handleRecords(entry.records(), frame.length);
         }
     }
 
@@ -287,11 +298,8 @@ final class ActiveController implements BucketJobs.Host {
                                 session,
                                 ProposalPriority.FAILOVER,
                                 entry -> decideRegistration(entry, session, register)));
-            case BrokerMessage.Request(long requestId, ControllerRequest.ReportCommittedLogs report, long _) -> {
-                // The reports of all brokers share the entry of the next tick.
-                logReports.addCommittedLogs(report);
-                confirmReport(session, requestId);
-            }
+            case BrokerMessage.Request(long requestId, ControllerRequest.ReportProgress report, long _) ->
+                addProgress(session, requestId, report);
             case BrokerMessage.Request(long requestId, ControllerRequest.ReportLog report, long _)
             when logReports.containsReport(report) -> {
                 repeatedReports.submitReport(report);
@@ -319,6 +327,11 @@ final class ActiveController implements BucketJobs.Host {
     }
 
     @Override
+    public CommittedLog getCommittedLog(PartitionId partitionId) {
+        return progress.getCommittedLog(getImage(), partitionId);
+    }
+
+    @Override
     public void proposeDecision(Consumer<EntryBuilder> decision, Runnable onCommit) {
         proposals.submitDecision(ProposalPriority.ADMINISTRATION, decision, onCommit);
     }
@@ -331,6 +344,30 @@ final class ActiveController implements BucketJobs.Host {
     @Override
     public void haltController(String reason) {
         owner.haltController(reason);
+    }
+
+    @Override
+    public long getLeadershipId() {
+        return owner.getState().leaderships().getLast().leadershipId();
+    }
+
+    @Override
+    public boolean containsEntry(long index, long leadershipId) {
+        MetadataImage image = getImage();
+        return owner.getState()
+                .containsEntry(new AppliedPosition(
+                        image.clusterId(), image.generation(), new MetadataPosition(term, index), leadershipId));
+    }
+
+    @Override
+    public @Nullable List<byte[]> listDeltaFrames(long index) {
+        Collection<byte[]> frames = history.findFramesAfter(index);
+        return frames == null ? null : List.copyOf(frames);
+    }
+
+    @Override
+    public long getHistoryCapacityBytes() {
+        return config.deltaHistoryBytes();
     }
 
     /** It precedes every session, so no broker acknowledges a write under the default of an older release or snapshot. */
@@ -356,6 +393,17 @@ final class ActiveController implements BucketJobs.Host {
     private List<BrokerSession> listSessions() {
         return Stream.concat(detector.getSessions().stream(), readers.getSessions().stream())
                 .toList();
+    }
+
+    /** A report takes no entry of its own: the next tick records what is required of all brokers' reports. */
+    private void addProgress(BrokerSession session, long requestId, ControllerRequest.ReportProgress report) {
+        try {
+            progress.addReport(getImage(), report);
+            confirmReport(session, requestId);
+        } catch (RequestException e) {
+            session.sendMessage(
+                    new ControllerMessage.Rejection(requestId, e.getError().code(), String.valueOf(e.getMessage())));
+        }
     }
 
     private static void confirmReport(BrokerSession session, long requestId) {

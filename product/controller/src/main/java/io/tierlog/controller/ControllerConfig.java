@@ -13,7 +13,7 @@ import java.time.Duration;
  * @param clusterTimeInterval the interval between two advances of the cluster time
  * @param preferredLeaderDelay how long no broker must have changed before leadership returns to preferred replicas
  * @param maxProposalsPerEntry the number of requests and decisions that one entry holds at most
- * @param deltaHistoryBytes the recent entries that are kept for brokers; one that is further behind gets a snapshot
+ * @param deltaHistoryBytes the recent entries that are kept for brokers and for the bucket's increments; whatever is further behind gets a snapshot
  * @param deletionDelay how long a topic deletion, a lowered retention or a DeleteRecords request can be undone
  * @param remoteAckDefault the value of {@code remote.ack.enable} for the topics that do not set it
  */
@@ -31,7 +31,7 @@ public record ControllerConfig(
         boolean remoteAckDefault) {
     public static ControllerConfig createDefault(
             Endpoint listenAddress, Duration deletionDelay, boolean remoteAckDefault) {
-        return createWithSizes(listenAddress, 1000, 8 << 20, 1 << 20, deletionDelay, remoteAckDefault);
+        return createWithSizes(listenAddress, 1000, 16 << 20, 1 << 20, deletionDelay, remoteAckDefault);
     }
 
     /** Returns the default timeouts with other size limits. */

@@ -20,7 +20,7 @@ final class DeltaHistory {
 
     /** Appends a delta and returns its frame. */
     byte[] appendDelta(ControllerMessage.Delta delta, int featureLevel) {
-        byte[] frame = ControllerMessage.CODEC.encodeMessage(delta, featureLevel);
+        byte[] frame = ControllerMessage.CODEC.encodeBroadcast(delta, featureLevel);
         framesByBaseIndex.put(delta.entry().baseIndex(), frame);
         lastIndex = delta.position().index();
         sizeBytes += frame.length;

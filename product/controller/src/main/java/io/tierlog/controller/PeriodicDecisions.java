@@ -6,7 +6,9 @@ import io.tierlog.metadata.BrokerRegistration;
 import io.tierlog.metadata.MetadataImage;
 import io.tierlog.metadata.decision.EntryBuilder;
 import io.tierlog.metadata.decision.PartitionRates;
+import io.tierlog.metadata.decision.ProgressTable;
 import io.tierlog.metadata.rpc.ProposalPriority;
+import java.util.ArrayList;
 import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -26,16 +28,24 @@ final class PeriodicDecisions {
 
     private static final int MIN_TICKS_BETWEEN_LOAD_MOVES = 4;
 
+    /** No further broker changes its status in an entry with this many records, so the loss of a rack stays below the size limit. */
+    private static final int STATUS_RECORD_THRESHOLD = 20_000;
+
     private final ControllerConfig config;
     private final RunningClock runningClock;
     private final ClusterClock clusterClock;
     private final EventLoop loop;
     private final ProposalQueue proposals;
     private final FailureDetector detector;
+    private final ProgressTable progress;
     private final DemotionPolicy demotionPolicy = new DemotionPolicy();
     private final PartitionRates rates = new PartitionRates();
     private int loadMoveCreditTicks = LOAD_MOVE_BURST * TICKS_PER_LOAD_MOVE;
     private int ticksSinceLoadMove;
+
+    /** False from a search for a load move that found none until the next sample of the rates. */
+    private boolean mayFindLoadMove;
+
     private boolean statusProposalQueued;
 
     private long lastBrokerChangeNanos;
@@ -46,13 +56,15 @@ final class PeriodicDecisions {
             ClusterClock clusterClock,
             EventLoop loop,
             ProposalQueue proposals,
-            FailureDetector detector) {
+            FailureDetector detector,
+            ProgressTable progress) {
         this.config = config;
         this.runningClock = runningClock;
         this.clusterClock = clusterClock;
         this.loop = loop;
         this.proposals = proposals;
         this.detector = detector;
+        this.progress = progress;
         this.lastBrokerChangeNanos = runningClock.getRunningNanos();
     }
 
@@ -69,9 +81,15 @@ final class PeriodicDecisions {
         statusProposalQueued = true;
         proposals.submitProposal(ProposalPriority.FAILOVER, entry -> {
             statusProposalQueued = false;
-            List<FailureDetector.StatusChange> changes = detector.findStatusChanges(entry.getImage());
-            changes.forEach(change -> entry.changeBrokerStatus(
-                    change.broker().brokerId(), change.broker().brokerEpoch(), change.status()));
+            List<FailureDetector.StatusChange> changes = new ArrayList<>();
+            for (FailureDetector.StatusChange change : detector.findStatusChanges(entry.getImage())) {
+                // The next tick of the controller proposes the others.
+                if (changes.isEmpty() || entry.getRecords().size() < STATUS_RECORD_THRESHOLD) {
+                    entry.changeBrokerStatus(
+                            change.broker().brokerId(), change.broker().brokerEpoch(), change.status());
+                    changes.add(change);
+                }
+            }
             return () -> changes.forEach(change -> {
                 LOG.info(
                         "Broker {} (brokerEpoch={}) is now {}: {}",
@@ -97,7 +115,7 @@ final class PeriodicDecisions {
 
     private void decideTick(EntryBuilder entry) {
         entry.advanceClusterTime(clusterClock.advanceTime());
-        entry.recordCommittedLogs();
+        entry.recordProgress();
         entry.getTailDecisions().evaluateStreams();
         entry.purgeDueDeletions();
         entry.growOffsetsTopic();
@@ -111,7 +129,7 @@ final class PeriodicDecisions {
             detector.requestStoreProbes();
             replaceLeadersWithoutStore(entry);
         }
-        rates.sampleImage(entry.getImage());
+        mayFindLoadMove |= rates.sampleProgress(entry.getImage(), progress);
         decideDemotions(entry);
         balanceLeaders(entry);
     }
@@ -153,13 +171,16 @@ final class PeriodicDecisions {
         loadMoveCreditTicks = Math.min(loadMoveCreditTicks + 1, LOAD_MOVE_BURST * TICKS_PER_LOAD_MOVE);
         ticksSinceLoadMove = Math.min(ticksSinceLoadMove + 1, MIN_TICKS_BETWEEN_LOAD_MOVES);
         boolean allowsLoadMove = brokersStable
+                && mayFindLoadMove
                 && loadMoveCreditTicks >= TICKS_PER_LOAD_MOVE
                 && ticksSinceLoadMove == MIN_TICKS_BETWEEN_LOAD_MOVES;
         if (entry.balanceLeaders(
-                rates::getBytesPerSecond, brokersStable ? PREFERRED_LEADER_MOVES_PER_TICK : 0, allowsLoadMove)) {
+                rates.getBytesPerSecond(), brokersStable ? PREFERRED_LEADER_MOVES_PER_TICK : 0, allowsLoadMove)) {
             LOG.info("Moving a leadership away from a broker that leads more than its share of the bytes");
             loadMoveCreditTicks -= TICKS_PER_LOAD_MOVE;
             ticksSinceLoadMove = 0;
+        } else if (allowsLoadMove) {
+            mayFindLoadMove = false;
         }
     }
 }

@@ -13,7 +13,7 @@ import java.util.List;
  * @param epochs the most recent epochs that have records in the latest leader's log, and last that leader's own. A leader
  *     commits nothing before its epoch is here, so a record that contradicts this list was never committed
  * @param commitEpoch the epoch of the leader that reported {@code endOffset}
- * @param endOffset a high watermark; it is a lower bound, since these reports are periodic
+ * @param endOffset a high watermark; it is a lower bound, and can be as old as the epoch while the bucket proves the later commits
  * @param backlogOffset the end of the records in the bucket at {@code backlogTimeMs}
  * @param backlogTimeMs the cluster time at which the controller learned of a commit above {@code backlogOffset}, or 0
  */
@@ -75,6 +75,13 @@ public record CommittedLog(
                 : other.getLastEpoch() > getLastEpoch() ? other : this;
         return new CommittedLog(
                 laterEpochs.epochs, laterCommit.commitEpoch, laterCommit.endOffset, backlogOffset, backlogTimeMs);
+    }
+
+    /** Returns this log with the commit {@code position}, if that is the later one. */
+    public CommittedLog withCommit(LogPosition position) {
+        return position.compareTo(getEndPosition()) > 0
+                ? new CommittedLog(epochs, position.epoch(), position.endOffset(), backlogOffset, backlogTimeMs)
+                : this;
     }
 
     /** Dates the commits above {@code storedEndOffset} at {@code timeMs}, unless the first of them has a time. */

@@ -12,7 +12,7 @@ import org.pcollections.TreePMap;
  * The metadata of the tail objects in the bucket.
  *
  * @param nextStreamId above the id of every stream so far; its high bits are the generation
- * @param confirmedEnds for each partition, a position up to which the bucket has every record. A new leader uploads from there
+ * @param confirmedEnds for each partition, a position up to which the bucket has every record. It is recorded with the {@link CommittedLog}, and can be as old
  * @param streamIdLimits for each partition that has lost its writable leader, {@code nextStreamId} at that time. The broker of a
  *     later stream knew of the loss, so that stream has no record of the partition
  */
@@ -62,6 +62,18 @@ public record TailStreams(
                 .map(TailExtent::end)
                 .max(Comparator.naturalOrder())
                 .orElse(LogPosition.EMPTY);
+    }
+
+    /** Returns the latest position up to which the sealed streams or {@link #confirmedEnds} continue a chain that ends at {@code remoteEndOffset}. */
+    public LogPosition findConfirmedEnd(PartitionId partitionId, long remoteEndOffset) {
+        LogPosition end = confirmedEnds.getOrDefault(partitionId, LogPosition.EMPTY);
+        for (TailExtent extent : listSealedExtents(partitionId)) {
+            if (extent.startOffset() <= Math.max(remoteEndOffset, end.endOffset())
+                    && extent.end().compareTo(end) > 0) {
+                end = extent.end();
+            }
+        }
+        return end;
     }
 
     /** Returns whether a tail object may have had records of a partition from {@code offset} on, even one that is missing now. */

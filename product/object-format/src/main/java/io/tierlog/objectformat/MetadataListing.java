@@ -21,10 +21,10 @@ public record MetadataListing(
     /** The prefix of the metadata of every cluster. */
     public static final String KEY_PREFIX = "metadata/";
 
-    /** The number of snapshots that have a change before anything relies on it, so that one of them may be damaged. */
+    /** The number of snapshots from which a restore reaches a change before anything relies on it, so that one of them may be damaged. */
     public static final int REDUNDANT_SNAPSHOT_COUNT = 2;
 
-    private static final String ID_PATTERN = "[0-9a-f]{8}(?:-[0-9a-f]{4}){3}-[0-9a-f]{12}";
+    static final String ID_PATTERN = "[0-9a-f]{8}(?:-[0-9a-f]{4}){3}-[0-9a-f]{12}";
     private static final Pattern KEY_PATTERN = Pattern.compile(KEY_PREFIX + "(?<cluster>" + ID_PATTERN
             + ")/(?:generation_(?<claim>\\d{9})|snapshot_(?<generation>\\d{9})_(?<index>\\d{18})|bucket_(?<bucket>"
             + ID_PATTERN + ")|probe_" + ID_PATTERN + ")");
@@ -89,7 +89,7 @@ public record MetadataListing(
                 .formatted(clusterId, formatMarkerKey(clusterId, bucketId));
     }
 
-    /** Returns the snapshots that a restore can use, newest first. An older one may refer to deleted objects. */
+    /** Returns the snapshots that a restore can use, newest first. An older one lacks its increments, and may refer to deleted objects. */
     public List<SnapshotId> listUsableSnapshots() {
         return snapshots.reversed().stream().limit(REDUNDANT_SNAPSHOT_COUNT).toList();
     }

@@ -13,7 +13,13 @@ public final class ObjectListings {
 
     /** Returns every key with {@code prefix}, in key order. No call is retried. */
     public static CompletableFuture<List<String>> listKeys(ObjectStore store, String prefix) {
-        return listObjects(store, prefix, _ -> true)
+        return listKeysAfter(store, prefix, null);
+    }
+
+    /** Like {@link #listKeys}, for the keys above {@code startAfterKey}. */
+    public static CompletableFuture<List<String>> listKeysAfter(
+            ObjectStore store, String prefix, @Nullable String startAfterKey) {
+        return listRemainingObjects(store, prefix, startAfterKey, _ -> true, null, new ArrayList<>())
                 .thenApply(objects ->
                         objects.stream().map(ObjectSummary::key).sorted().toList());
     }
@@ -21,20 +27,21 @@ public final class ObjectListings {
     /** Returns the objects with {@code prefix} that satisfy {@code filter}, in key order. No call is retried. */
     public static CompletableFuture<List<ObjectSummary>> listObjects(
             ObjectStore store, String prefix, Predicate<ObjectSummary> filter) {
-        return listRemainingObjects(store, prefix, filter, null, new ArrayList<>());
+        return listRemainingObjects(store, prefix, null, filter, null, new ArrayList<>());
     }
 
     private static CompletableFuture<List<ObjectSummary>> listRemainingObjects(
             ObjectStore store,
             String prefix,
+            @Nullable String startAfterKey,
             Predicate<ObjectSummary> filter,
             @Nullable String continuationToken,
             List<ObjectSummary> objects) {
-        return store.listObjects(prefix, continuationToken).thenCompose(page -> {
+        return store.listObjectsAfter(prefix, startAfterKey, continuationToken).thenCompose(page -> {
             page.objects().stream().filter(filter).forEach(objects::add);
             return page.continuationToken() == null
                     ? CompletableFuture.completedFuture(objects)
-                    : listRemainingObjects(store, prefix, filter, page.continuationToken(), objects);
+                    : listRemainingObjects(store, prefix, startAfterKey, filter, page.continuationToken(), objects);
         });
     }
 }

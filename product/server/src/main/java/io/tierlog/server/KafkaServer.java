@@ -78,7 +78,7 @@ final class KafkaServer {
         this.security = security;
         this.broker = broker;
         this.coordinator = coordinator;
-        this.lagMonitor = new GroupLagMonitor(environment, broker::getImage, coordinator);
+        this.lagMonitor = new GroupLagMonitor(environment, broker::getImage, coordinator, broker.getControllerClient());
         this.writeMonitor = new WriteMonitor(
                 config.nodeId(), environment.metrics(), broker.getTiering().getTailUploader(), broker::getImage);
         this.frontend = new ClientFrontend(environment, config, security, budget);

@@ -75,6 +75,12 @@ public interface LocalLog {
     /** Raises the visible and the stable end offset, at most to the high watermark, and returns whether one has risen. */
     boolean advanceReadLimits(long visibleEndOffset, long stableEndOffset);
 
+    /** Like {@link #getVisibleEndOffset}, for the records that a leader has known to be in the bucket. */
+    long getStoredEndOffset();
+
+    /** Raises the stored end offset, at most to the high watermark, and returns whether it has risen. */
+    boolean advanceStoredEnd(long endOffset);
+
     /** Appends the epoch marker of an epoch above the last one, and closes the open segment. */
     void appendEpochMarker(int epoch);
 

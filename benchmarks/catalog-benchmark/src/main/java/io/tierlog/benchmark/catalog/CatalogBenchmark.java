@@ -64,7 +64,7 @@ public final class CatalogBenchmark implements Callable<Integer> {
     @Override
     public Integer call() throws IOException, InterruptedException, ExecutionException {
         options.validateParameters();
-        try (CatalogCluster cluster = new CatalogCluster(options)) {
+        try (CatalogCluster cluster = new CatalogCluster(options.parentDirectory, options.brokerCount)) {
             SyntheticCatalog catalog = new SyntheticCatalog(options, cluster.getBucketDirectory());
             MetadataImage image = catalog.writeCatalog();
             printFigure("synthetic entries", (long) options.getEntriesPerPartition() * options.partitionCount);

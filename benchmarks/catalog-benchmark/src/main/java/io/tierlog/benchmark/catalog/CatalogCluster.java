@@ -9,6 +9,7 @@ import io.tierlog.cli.cluster.NodeName.Kind;
 import io.tierlog.cli.cluster.PortRange;
 import io.tierlog.cli.node.JvmOptions;
 import io.tierlog.cli.support.Polling;
+import io.tierlog.common.Endpoint;
 import io.tierlog.common.config.NodeConfig;
 import io.tierlog.controller.ControllerProcess;
 import io.tierlog.localstore.proxy.FaultProxyClient;
@@ -47,10 +48,9 @@ final class CatalogCluster implements AutoCloseable {
     private final Closeable watchdog;
     private final OperatorClient client;
 
-    CatalogCluster(CatalogOptions options) throws IOException, InterruptedException {
-        directory = new ClusterDirectory(Files.createTempDirectory(options.parentDirectory, "tierlog-catalog-"));
-        layout = new ClusterLayout(
-                options.brokerCount, 3, ports.getBasePort(), null, ClusterLayout.LOCAL_BUCKET, List.of());
+    CatalogCluster(Path parentDirectory, int brokerCount) throws IOException, InterruptedException {
+        directory = new ClusterDirectory(Files.createTempDirectory(parentDirectory, "tierlog-catalog-"));
+        layout = new ClusterLayout(brokerCount, 3, ports.getBasePort(), null, ClusterLayout.LOCAL_BUCKET, List.of());
         // The scrubber would report the segments that exist only as entries, and its GETs would count as a look-up's.
         directory.configureCluster(
                 layout, Map.of("shard.count", "1", "scrub.bytes.per.second", "0", "local.capacity.bytes", "268435456"));
@@ -82,15 +82,7 @@ final class CatalogCluster implements AutoCloseable {
 
     /** Installs {@code image} as a restore does, starts all nodes, and waits until every replica is in its ISR. */
     void startFromImage(MetadataImage image) throws IOException, InterruptedException {
-        List<NodeName> controllers = listNodes(Kind.CONTROLLER);
-        for (NodeName controller : controllers) {
-            Utils.delete(directory.getNode(controller).getDataDirectory().toFile());
-        }
-        ControllerProcess.formatFromImage(
-                NodeConfig.load(directory.getNode(controllers.getFirst()).getConfigFile()), image);
-        launchNodes(List.of(NodeName.STORE)).waitUntilReady(List.of(NodeName.STORE), TIMEOUT);
-        createProxyClient().setRules(List.of(FaultRule.addLatency(STORE_LATENCY)));
-        startNodes(controllers);
+        startControllers(image);
         startNodes(listNodes(Kind.BROKER));
         waitUntil(
                 "every replica is in sync",
@@ -132,7 +124,7 @@ final class CatalogCluster implements AutoCloseable {
         List<NodeName> activeControllers = new ArrayList<>();
         waitUntil("a controller is active", () -> {
             for (NodeName controller : listNodes(Kind.CONTROLLER)) {
-                if (readMetric(controller, "controller_active") == 1) {
+                if (directory.getNode(controller).isRunning() && readMetric(controller, "controller_active") == 1) {
                     activeControllers.add(controller);
                 }
             }
@@ -163,7 +155,7 @@ final class CatalogCluster implements AutoCloseable {
     /** Returns the heap that {@code node} uses after a full collection. */
     double measureLiveHeapBytes(NodeName node) throws IOException, InterruptedException {
         String program = Path.of(System.getProperty("java.home"), "bin", "jcmd").toString();
-        long pid = directory.getNode(node).findProcess().orElseThrow().pid();
+        long pid = getProcess(node).pid();
         if (new ProcessBuilder(program, Long.toString(pid), "GC.run")
                         .redirectOutput(Redirect.DISCARD)
                         .start()
@@ -178,6 +170,31 @@ final class CatalogCluster implements AutoCloseable {
         if (!Polling.waitUntil(TIMEOUT, condition)) {
             throw new IOException("Expected within timeout=%s: %s".formatted(TIMEOUT, description));
         }
+    }
+
+    /** Starts the store, and the controllers with {@code image} as their first state. */
+    void startControllers(MetadataImage image) throws IOException, InterruptedException {
+        List<NodeName> controllers = listNodes(Kind.CONTROLLER);
+        for (NodeName controller : controllers) {
+            Utils.delete(directory.getNode(controller).getDataDirectory().toFile());
+        }
+        ControllerProcess.formatFromImage(
+                NodeConfig.load(directory.getNode(controllers.getFirst()).getConfigFile()), image);
+        launchNodes(List.of(NodeName.STORE)).waitUntilReady(List.of(NodeName.STORE), TIMEOUT);
+        createProxyClient().setRules(List.of(FaultRule.addLatency(STORE_LATENCY)));
+        startNodes(controllers);
+    }
+
+    List<Endpoint> listControllerAddresses() {
+        return listNodes(Kind.CONTROLLER).stream().map(layout::getAddress).toList();
+    }
+
+    ProcessHandle getProcess(NodeName node) {
+        return directory.getNode(node).findProcess().orElseThrow();
+    }
+
+    Duration readCpuTime(NodeName node) {
+        return getProcess(node).info().totalCpuDuration().orElseThrow();
     }
 
     @Override

@@ -87,9 +87,7 @@ final class SyntheticCatalog {
         for (String prefix : ObjectKeys.listHashPrefixes(clusterId)) {
             Files.createDirectories(bucketDirectory.resolve(prefix));
         }
-        UUID bucketId = UUID.randomUUID();
-        Files.createDirectories(bucketDirectory.resolve(MetadataListing.formatPrefix(clusterId)));
-        Files.createFile(bucketDirectory.resolve(MetadataListing.formatMarkerKey(clusterId, bucketId)));
+        UUID bucketId = writeMarker(bucketDirectory, clusterId);
         MetadataImage image = createImageWithoutHistory();
         Topic topic = Objects.requireNonNull(image.getTopic(TOPIC));
         List<Partition> partitions = IntStream.range(0, options.partitionCount)
@@ -110,6 +108,14 @@ final class SyntheticCatalog {
             copy.tail = TailStreams.EMPTY;
             copy.auditLog = AuditLog.EMPTY;
         });
+    }
+
+    /** Marks the bucket as that of {@code clusterId}, and returns the {@link MetadataImage#bucketId}. */
+    static UUID writeMarker(Path bucketDirectory, UUID clusterId) throws IOException {
+        UUID bucketId = UUID.randomUUID();
+        Files.createDirectories(bucketDirectory.resolve(MetadataListing.formatPrefix(clusterId)));
+        Files.createFile(bucketDirectory.resolve(MetadataListing.formatMarkerKey(clusterId, bucketId)));
+        return bucketId;
     }
 
     List<ExpiringSegment> getExpiringSegments(int partitionIndex) {

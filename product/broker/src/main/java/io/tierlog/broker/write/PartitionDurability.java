@@ -213,6 +213,9 @@ public final class PartitionDurability {
 
     /** The read limits move first, so that a client can read whatever has been acknowledged. */
     private void applyState() {
+        if (log.advanceStoredEnd(cursor.getStoredEndOffset())) {
+            leader.offerWatermarks();
+        }
         if (log.advanceReadLimits(
                 state.getEndOffset(DurabilityLevel.VISIBLE), state.getEndOffset(DurabilityLevel.STABLE))) {
             leader.offerWatermarks();

@@ -6,7 +6,7 @@ import java.util.List;
 /**
  * The settings of the controller's jobs on the bucket.
  *
- * @param snapshotInterval the longest time for which a change stays out of the bucket, unless it requires an immediate snapshot
+ * @param snapshotInterval the longest time for which a change stays out of the bucket, and the usual minimum between two snapshots
  * @param gracePeriod how long a deletion waits, so that running reads finish
  * @param abortedSweepDelays when an aborted key is deleted again after its first deletion, in ascending order
  * @param abortedFinalDelay when an aborted key is deleted for the last time, and removed from the queue

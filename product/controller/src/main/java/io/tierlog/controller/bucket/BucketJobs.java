@@ -7,6 +7,7 @@ import io.tierlog.common.io.EventLoop;
 import io.tierlog.common.io.NodeEnvironment;
 import io.tierlog.common.io.StoreProbe;
 import io.tierlog.common.io.Worker;
+import io.tierlog.metadata.CommittedLog;
 import io.tierlog.metadata.MetadataImage;
 import io.tierlog.metadata.MetadataRecord;
 import io.tierlog.metadata.OpenUpload;
@@ -32,12 +33,27 @@ public final class BucketJobs {
         /** Returns the latest committed image. */
         MetadataImage getImage();
 
+        /** Returns what the image and the leaders' later reports show to be committed. */
+        CommittedLog getCommittedLog(PartitionId partitionId);
+
         void proposeDecision(Consumer<EntryBuilder> decision, Runnable onCommit);
 
         /** Runs {@code onConfirmed} once it is certain that this controller was the leader after this call. */
         void confirmLeadership(Runnable onConfirmed);
 
         void haltController(String reason);
+
+        /** Returns the {@link LogEntry#leadershipId} of the latest committed entry. */
+        long getLeadershipId();
+
+        /** Returns whether the entry at {@code index} of the current generation has {@code leadershipId}. */
+        boolean containsEntry(long index, long leadershipId);
+
+        /** Returns the encoded deltas from the image at {@code index} to the latest one, or null if the history lacks some. */
+        @Nullable
+        List<byte[]> listDeltaFrames(long index);
+
+        long getHistoryCapacityBytes();
     }
 
     /** Creates the jobs of one leadership. */
@@ -186,9 +202,9 @@ public final class BucketJobs {
         return checkBucket().thenCompose(_ -> abortedUploadSearch.keepCompleteObjects(partitionId, uploads));
     }
 
-    /** Notes the records of a committed entry. */
-    public void handleRecords(List<MetadataRecord> records) {
-        publisher.handleRecords(records);
+    /** Notes the records of a committed entry, whose delta has {@code sizeBytes}. */
+    public void handleRecords(List<MetadataRecord> records, int sizeBytes) {
+        publisher.handleRecords(records, sizeBytes);
         auditArchiver.handleRecords(records);
         if (records.stream().anyMatch(MetadataRecord.TailStreamChanged.class::isInstance)) {
             tailSealer.sealAbandonedStreams();

@@ -5,13 +5,17 @@ import io.tierlog.common.format.CorruptDataException;
 import io.tierlog.common.io.EventLoop;
 import io.tierlog.common.io.Futures;
 import io.tierlog.common.io.Worker;
+import io.tierlog.objectformat.MetadataIncrement;
 import io.tierlog.objectformat.ReadAttempts;
 import io.tierlog.objectformat.SnapshotId;
 import io.tierlog.objectstore.ObjectStore;
 import io.tierlog.objectstore.ObjectStoreException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -19,8 +23,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Lists the cluster's metadata periodically, also while nothing changes. That notices a store which refuses this
- * controller, and shows a restore that the cluster is running. It also scrubs the snapshots that a restore would use,
- * and keeps the pointer to the newest one.
+ * controller, and shows a restore that the cluster is running. It also scrubs the snapshots and increments that a restore would use,
+ * and keeps the pointers to the newest ones.
  */
 public final class BucketMonitor {
     /** The time within which the active controller deletes a probe, without the duration of its store calls. */
@@ -30,6 +34,7 @@ public final class BucketMonitor {
     private static final Duration MIN_SCRUB_INTERVAL = Duration.ofSeconds(10);
     private static final long SCRUB_BYTES_PER_SECOND = 128 << 10;
     private static final int MAX_SCRUB_ATTEMPTS = 2;
+    private static final int INCREMENT_KEYS_PER_SCRUB = 8;
 
     private final EventLoop loop;
     private final Worker worker;
@@ -38,6 +43,7 @@ public final class BucketMonitor {
     private final SnapshotPublisher publisher;
     private final Supplier<Backoff> backoffFactory;
     private @Nullable String failure;
+    private String lastIncrementKey = "";
 
     BucketMonitor(
             EventLoop loop,
@@ -57,20 +63,23 @@ public final class BucketMonitor {
     void start() {
         loop.schedule(LISTING_INTERVAL, this::listMetadata);
         loop.schedule(MIN_SCRUB_INTERVAL, this::scrubSnapshots);
-        schedulePointerUpdate(null);
+        MetadataBucket bucket = new MetadataBucket(store);
+        schedulePointerUpdate(publisher::getSnapshots, bucket::writePointer, null);
+        schedulePointerUpdate(publisher::getIncrements, bucket::writeIncrementPointer, null);
     }
 
-    /** Some stores allow only one write of a key in a second, so not every snapshot gets into the pointer. */
-    private void schedulePointerUpdate(@Nullable SnapshotId writtenId) {
+    /** Some stores allow only one write of a key in a second, so not every object gets into its pointer. */
+    private <T> void schedulePointerUpdate(
+            Supplier<List<T>> idSupplier, Function<T, CompletableFuture<Void>> writer, @Nullable T writtenId) {
         loop.schedule(LISTING_INTERVAL, () -> {
-            List<SnapshotId> snapshots = publisher.getVerifiedSnapshots();
-            if (snapshots.isEmpty() || snapshots.getLast().equals(writtenId)) {
-                schedulePointerUpdate(writtenId);
+            List<T> ids = idSupplier.get();
+            if (ids.isEmpty() || ids.getLast().equals(writtenId)) {
+                schedulePointerUpdate(idSupplier, writer, writtenId);
             } else {
                 loop.handleCompletion(
-                        new MetadataBucket(store).writePointer(snapshots.getLast()),
-                        _ -> schedulePointerUpdate(snapshots.getLast()),
-                        _ -> schedulePointerUpdate(null));
+                        writer.apply(ids.getLast()),
+                        _ -> schedulePointerUpdate(idSupplier, writer, ids.getLast()),
+                        _ -> schedulePointerUpdate(idSupplier, writer, null));
             }
         });
     }
@@ -104,12 +113,22 @@ public final class BucketMonitor {
     }
 
     private void scrubSnapshots() {
-        List<SnapshotId> snapshots = publisher.getVerifiedSnapshots();
+        List<CompletableFuture<?>> checks = new ArrayList<>();
+        for (SnapshotId id : publisher.getSnapshots()) {
+            checks.add(scrubObject(
+                    id.formatKey(),
+                    content -> worker.submit(() -> id.checkSnapshot(content)),
+                    () -> publisher.getSnapshots().contains(id)));
+        }
+        for (String key : takeIncrementKeys()) {
+            checks.add(scrubObject(
+                    key,
+                    content -> worker.submit(
+                            () -> MetadataIncrement.decodeObject(content, key).id()),
+                    () -> publisher.listIncrementKeys().contains(key)));
+        }
         loop.handleCompletion(
-                CompletableFuture.allOf(
-                        snapshots.stream().map(this::scrubSnapshot).toArray(CompletableFuture<?>[]::new)),
-                _ -> scheduleScrub(),
-                error -> {
+                CompletableFuture.allOf(checks.toArray(CompletableFuture<?>[]::new)), _ -> scheduleScrub(), error -> {
                     if (error instanceof CorruptDataException
                             || ObjectStoreException.hasReason(error, ObjectStoreException.Reason.NOT_FOUND)) {
                         publisher.replaceSnapshots(error);
@@ -118,18 +137,27 @@ public final class BucketMonitor {
                 });
     }
 
-    /** A snapshot that newer ones have replaced during its check may have been pruned, so its failure does not count. */
-    private CompletableFuture<?> scrubSnapshot(SnapshotId id) {
+    /** Returns the keys that follow those of the previous call, and starts again after the last. */
+    private List<String> takeIncrementKeys() {
+        List<String> keys = publisher.listIncrementKeys().stream()
+                .filter(key -> key.compareTo(lastIncrementKey) > 0)
+                .limit(INCREMENT_KEYS_PER_SCRUB)
+                .toList();
+        lastIncrementKey = keys.size() < INCREMENT_KEYS_PER_SCRUB ? "" : keys.getLast();
+        return keys;
+    }
+
+    /** An object that newer snapshots have replaced during its check may have been pruned, so its failure does not count. */
+    private CompletableFuture<?> scrubObject(
+            String key, Function<byte[], CompletableFuture<Object>> decoder, BooleanSupplier isRequired) {
         CompletableFuture<?> check = ReadAttempts.retryRead(
                 loop,
                 backoffFactory.get(),
                 MAX_SCRUB_ATTEMPTS,
-                () -> store.getObject(id.formatKey())
-                        .thenCompose(content -> worker.submit(() -> id.checkSnapshot(content))));
+                () -> store.getObject(key).thenCompose(decoder));
         return Futures.completeOn(loop, check.thenRun(() -> {}))
-                .exceptionallyCompose(error -> publisher.getVerifiedSnapshots().contains(id)
-                        ? CompletableFuture.failedFuture(error)
-                        : CompletableFuture.allOf());
+                .exceptionallyCompose(error ->
+                        isRequired.getAsBoolean() ? CompletableFuture.failedFuture(error) : CompletableFuture.allOf());
     }
 
     private void scheduleScrub() {

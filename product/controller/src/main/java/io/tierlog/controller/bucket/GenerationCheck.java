@@ -84,11 +84,7 @@ final class GenerationCheck {
                     } else if (newest != null
                             && newest.generation() == image.generation()
                             && newest.index() > image.position().index()) {
-                        // A replaced leader sees its successor's snapshots too, but it cannot commit.
-                        host.confirmLeadership(() -> host.haltController(
-                                "the bucket holds a snapshot at index=%d, and the metadata log ends at index=%d. The controllers have lost committed metadata: start them from their current disks, or run 'tierlog restore'"
-                                        .formatted(
-                                                newest.index(), image.position().index())));
+                        haltForLostEntry(newest.index());
                     } else if (bucketId != null && listing.bucketIds().contains(bucketId)) {
                         markerSeen = true;
                         onCurrent.accept(listing);
@@ -97,6 +93,15 @@ final class GenerationCheck {
                     }
                 },
                 onFailure);
+    }
+
+    /** Halts because the bucket has an entry at {@code index} that the metadata log lacks. */
+    void haltForLostEntry(long index) {
+        long endIndex = host.getImage().position().index();
+        // A replaced leader sees its successor's objects too, but it cannot commit.
+        host.confirmLeadership(() -> host.haltController(
+                "the bucket holds a snapshot or an increment at index=%d, which the metadata log (index=%d) lacks. The controllers have lost committed metadata: start them from their current disks, or run 'tierlog restore'"
+                        .formatted(index, endIndex)));
     }
 
     /** Marks the bucket for a new generation, or writes a marker again that was deleted during this leadership. */

@@ -5,6 +5,8 @@ import io.tierlog.common.format.BlobFormat;
 import io.tierlog.common.format.CorruptDataException;
 import io.tierlog.metadata.MetadataImage;
 import io.tierlog.metadata.decision.Restoration;
+import io.tierlog.objectformat.IncrementId;
+import io.tierlog.objectformat.IncrementListing;
 import io.tierlog.objectformat.MetadataListing;
 import io.tierlog.objectformat.SnapshotId;
 import io.tierlog.objectstore.ObjectListings;
@@ -17,8 +19,9 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
-/** The calls on the objects that {@link MetadataListing} describes. Thread-safe; no call is retried. */
+/** The calls on the objects that {@link MetadataListing} and {@link IncrementListing} describe. Thread-safe; no call is retried. */
 public final class MetadataBucket {
     /** The prefix of every key of this class. */
     public static final String KEY_PREFIX = MetadataListing.KEY_PREFIX;
@@ -76,17 +79,31 @@ public final class MetadataBucket {
                 .readObject(id.formatKey(), response -> id.decodeSnapshot(ByteBufUtil.getBytes(response)));
     }
 
-    public CompletableFuture<MetadataImage> loadNewestSnapshot(UUID clusterId) {
-        return listCluster(clusterId)
-                .thenCompose(listing -> listing.snapshots().isEmpty()
-                        ? CompletableFuture.failedFuture(
-                                new IOException("The bucket holds no metadata snapshot of clusterId=" + clusterId))
-                        : loadSnapshot(listing.snapshots().getLast()));
+    /** Lists the increments that end at or after {@code snapshot}, or all if that is null. */
+    public CompletableFuture<IncrementListing> listIncrements(UUID clusterId, @Nullable SnapshotId snapshot) {
+        return ObjectListings.listKeysAfter(
+                        store,
+                        IncrementId.formatPrefix(clusterId),
+                        snapshot == null ? null : IncrementId.formatStartKey(snapshot))
+                .thenApply(IncrementListing::parseKeys);
+    }
+
+    /** Returns a listing with one copy of the increment that the pointer names, which can be seconds behind. */
+    CompletableFuture<IncrementListing> readIncrementPointer(UUID clusterId) {
+        return new StoreReader(store)
+                .readObject(
+                        IncrementId.formatPointerKey(clusterId),
+                        response -> IncrementListing.parseKeys(
+                                List.of(IncrementId.decodePointer(clusterId, ByteBufUtil.getBytes(response)))));
+    }
+
+    CompletableFuture<Void> writeIncrementPointer(IncrementId id) {
+        return store.putObject(IncrementId.formatPointerKey(id.clusterId()), ByteBuffer.wrap(id.encodePointer()));
     }
 
     /**
      * Claims the next generation with a conditional PUT, and returns it. Controllers of earlier generations halt at their
-     * next listing. A restore claims first and loads the newest snapshot afterwards, which then covers all that they delete.
+     * next listing. A restore claims first and loads the metadata afterwards, which then covers all that they delete.
      */
     public CompletableFuture<Integer> claimGeneration(UUID clusterId) {
         return listCluster(clusterId)

@@ -97,7 +97,7 @@ final class TailSealer {
             if (unreadableObject == null || !unreadableObject.getKey().equals(key)) {
                 unreadableObject = new UnreadableTailObject(key, error, host.getImage());
             }
-            if (unreadableObject.checkRedundancy(host.getImage())) {
+            if (unreadableObject.checkRedundancy(host.getImage(), host::getCommittedLog)) {
                 onSealed(List.of());
             } else {
                 onFailure(unreadableObject.getFailure());

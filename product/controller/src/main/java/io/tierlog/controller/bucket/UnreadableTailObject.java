@@ -9,6 +9,7 @@ import io.tierlog.metadata.PartitionState;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.Function;
 
 /**
  * One of the last objects of a stream, whose index cannot be read. It may hold records of any partition, so the stream is redundant
@@ -41,7 +42,7 @@ final class UnreadableTailObject {
     }
 
     /** Returns whether {@code image} and the earlier ones prove that no recovery needs the stream. */
-    boolean checkRedundancy(MetadataImage image) {
+    boolean checkRedundancy(MetadataImage image, Function<PartitionId, CommittedLog> committedLogs) {
         if (image.clusterTimeMs() < reportTimeMs) {
             return false;
         }
@@ -52,7 +53,7 @@ final class UnreadableTailObject {
             }
             required.setValue(Math.min(
                     required.getValue(),
-                    findCommittedEndOffset(partition.state(), image.getCommittedLog(required.getKey()))));
+                    findCommittedEndOffset(partition.state(), committedLogs.apply(required.getKey()))));
             return partition.remoteLog().endOffset() >= required.getValue();
         });
         return requiredEndOffsets.isEmpty();

@@ -2,7 +2,6 @@ package io.tierlog.controller.restore;
 
 import io.tierlog.common.PartitionId;
 import io.tierlog.common.config.NodeConfig;
-import io.tierlog.common.format.CorruptDataException;
 import io.tierlog.common.io.EventLoop;
 import io.tierlog.common.io.Network;
 import io.tierlog.controller.ControllerProcess;
@@ -16,7 +15,6 @@ import io.tierlog.metadata.RemoteSegment;
 import io.tierlog.metadata.access.AuditAction;
 import io.tierlog.metadata.access.Requester;
 import io.tierlog.metadata.decision.Restoration;
-import io.tierlog.objectformat.SnapshotId;
 import io.tierlog.objectstore.ObjectStore;
 import java.io.IOException;
 import java.util.List;
@@ -56,7 +54,7 @@ public final class ClusterRestorer {
         RunningClusterCheck.requireUnansweredProbe(store, selectedId);
         if (brokerProbe != null) {
             RunningClusterCheck.requireStoppedBrokers(
-                    config, loadSnapshot(new MetadataBucket(store), selectedId, new TreeMap<>()), brokerProbe);
+                    config, MetadataLoader.loadImage(store, selectedId, new TreeMap<>()), brokerProbe);
         }
         Result result = restoreImage(store, selectedId);
         AuditAction action = new AuditAction(
@@ -87,7 +85,7 @@ public final class ClusterRestorer {
 
         UUID selectedId = selectCluster(bucket, clusterId);
         // A claim cannot be undone, so snapshots that cannot be used must be noticed before it.
-        loadSnapshot(bucket, selectedId, new TreeMap<>());
+        MetadataLoader.loadImage(store, selectedId, new TreeMap<>());
         return buildImage(store, selectedId, RetryingStore.retryCall(() -> bucket.claimGeneration(selectedId)));
     }
 
@@ -104,31 +102,13 @@ public final class ClusterRestorer {
     private static Result buildImage(ObjectStore store, UUID clusterId, int generation)
             throws IOException, InterruptedException {
         SortedMap<String, String> damageByKey = new TreeMap<>();
-        MetadataImage snapshot = loadSnapshot(new MetadataBucket(store), clusterId, damageByKey);
+        MetadataImage snapshot = MetadataLoader.loadImage(store, clusterId, damageByKey);
         SegmentSearch search = new SegmentSearch(store, snapshot);
         SegmentSearch.Findings findings = search.findSegments();
         damageByKey.putAll(findings.damageByKey());
         MetadataImage image =
                 Restoration.createFirstImage(snapshot, generation, findings.segments(), search::isDamaged);
         return new Result(image, createReport(snapshot, image, findings, damageByKey));
-    }
-
-    /** Loads the newest usable snapshot that is intact, and adds the newer one to {@code damageByKey}. */
-    private static MetadataImage loadSnapshot(MetadataBucket bucket, UUID clusterId, Map<String, String> damageByKey)
-            throws IOException, InterruptedException {
-        for (SnapshotId id :
-                RetryingStore.retryCall(() -> bucket.listCluster(clusterId)).listUsableSnapshots()) {
-            try {
-                return RetryingStore.retryCall(() -> bucket.loadSnapshot(id));
-            } catch (CorruptDataException e) {
-                damageByKey.put(id.formatKey(), String.valueOf(e.getMessage()));
-            }
-        }
-        throw new IOException(
-                damageByKey.isEmpty()
-                        ? "The bucket holds no metadata snapshot of clusterId=" + clusterId
-                        : "The newest metadata snapshots are damaged: %s. Put the originals back, or delete them to use an older snapshot, which may refer to deleted objects"
-                                .formatted(damageByKey));
     }
 
     private static UUID selectCluster(MetadataBucket bucket, @Nullable UUID requestedId)

@@ -25,9 +25,7 @@ final class CompletenessChecks {
 
     /** Returns the latest report of a leader, which the metadata log may not have yet. */
     CommittedLog getCommittedLog(PartitionId partitionId) {
-        return entry.getImage()
-                .getCommittedLog(partitionId)
-                .mergeReport(entry.getInputs().logReports().getCommittedLog(partitionId));
+        return entry.getInputs().progress().getCommittedLog(entry.getImage(), partitionId);
     }
 
     /** Returns the end of a partition's records in the bucket, once the streams that may hold them are sealed. */
@@ -37,7 +35,7 @@ final class CompletenessChecks {
         return Stream.concat(
                         Stream.of(
                                 tail.findSealedEnd(change.getPartitionId()),
-                                tail.confirmedEnds().getOrDefault(change.getPartitionId(), LogPosition.EMPTY)),
+                                entry.getInputs().progress().getStoredEnd(entry.getImage(), change.getPartitionId())),
                         remoteLog.detachedSegments().stream()
                                 .filter(RemoteSegment::hasFooter)
                                 .map(segment -> new LogPosition(segment.dataEpoch(), segment.endOffset())))

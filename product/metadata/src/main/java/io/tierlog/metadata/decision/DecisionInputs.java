@@ -25,6 +25,8 @@ public record DecisionInputs(
         BiPredicate<Integer, Integer> cannotReach,
         IntFunction<StoreAccess> storeAccess,
         LogReports logReports,
+        ProgressTable progress,
+        PartitionIndex partitionIndex,
         LongSupplier currentTimeMs,
         LongSupplier wallClockMs,
         long deletionDelayMs) {
@@ -36,6 +38,8 @@ public record DecisionInputs(
                 (_, _) -> false,
                 _ -> StoreAccess.UNKNOWN,
                 logReports,
+                new ProgressTable(),
+                new PartitionIndex(),
                 () -> Long.MIN_VALUE,
                 () -> 0,
                 0);

@@ -302,14 +302,10 @@ final class DeletionDecisions {
             if (previous != null && previous.purgeTimeMs() <= nowMs && !topic.isDeleted()) {
                 endPreviousRetention(topic.topicId());
             }
-            for (int index = 0; index < topic.partitions().size(); index++) {
-                List<HiddenRange> ranges =
-                        topic.partitions().get(index).remoteLog().hiddenRanges();
-                if (!ranges.isEmpty()
-                        && ranges.getFirst().purgeTimeMs() <= nowMs
-                        && entry.getRecords().size() < maxRecordCount) {
-                    purgeDueRanges(topic, index, nowMs);
-                }
+        }
+        for (PartitionId partitionId : entry.updatePartitionIndex().listWithHiddenRanges()) {
+            if (entry.getRecords().size() < maxRecordCount) {
+                purgeDueRanges(entry.requireTopic(partitionId.topicId()), partitionId.index(), nowMs);
             }
         }
     }

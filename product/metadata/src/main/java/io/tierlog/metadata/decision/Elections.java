@@ -19,7 +19,6 @@ import io.tierlog.metadata.rpc.ControllerRequest.ReportLog;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -190,12 +189,9 @@ final class Elections {
     }
 
     void electWithoutUnavailableReplicas(IntPredicate isLongUnavailable) {
-        MetadataImage image = entry.getImage();
-        image.forEachPartition((partitionId, partition) -> {
+        entry.updatePartitionIndex().listWithoutWritableLeader().forEach(partitionId -> {
+            Partition partition = entry.requirePartition(partitionId);
             PartitionState state = partition.state();
-            if (state.hasWritableLeader()) {
-                return;
-            }
             List<Integer> missingReplicas = concatenateLists(
                     removeIds(state.eligibleReplicas(), entry.filterActiveBrokers(state.replicas())),
                     checks.listAwaitedBrokers(state));
@@ -395,11 +391,7 @@ final class Elections {
 
     private int getLeaderCount(int brokerId) {
         if (leaderCounts == null) {
-            Map<Integer, Integer> counts = new HashMap<>();
-            entry.getImage()
-                    .forEachPartition(
-                            (_, partition) -> counts.merge(partition.state().leaderId(), 1, Integer::sum));
-            leaderCounts = counts;
+            leaderCounts = entry.updatePartitionIndex().copyLeaderCounts();
         }
         return leaderCounts.getOrDefault(brokerId, 0);
     }
@@ -413,6 +405,8 @@ final class Elections {
         entry.addRecord(new MetadataRecord.PartitionChanged(change.getPartitionId(), state));
         if (state.hasWritableLeader()) {
             entry.getInputs().logReports().removePartition(change.getPartitionId());
+        } else {
+            entry.getInputs().progress().requireRecord(change.getPartitionId());
         }
         if (leaderCounts != null) {
             leaderCounts.merge(change.getOriginalState().leaderId(), -1, Integer::sum);

@@ -16,10 +16,10 @@ import io.tierlog.metadata.rpc.BrokerStart;
 import io.tierlog.metadata.rpc.ControllerRequest;
 import io.tierlog.metadata.rpc.ControllerRequest.ProducerIdBlock;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
 import java.util.function.IntPredicate;
-import java.util.function.ToDoubleFunction;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
 
@@ -125,13 +125,9 @@ public final class EntryBuilder {
         new AssignmentAdoption(entry, elections, detachedSegments).adoptAssignments(snapshot);
     }
 
-    /** Records the committed offsets that the leaders have reported since the previous call. */
-    public void recordCommittedLogs() {
-        List<MetadataRecord.CommittedLogEntry> entries =
-                entry.getInputs().logReports().takeCommittedLogs(getImage());
-        if (!entries.isEmpty()) {
-            entry.addRecord(new MetadataRecord.CommittedLogsAdvanced(entries));
-        }
+    /** Records the next part of the reported progress that the metadata log must have. */
+    public void recordProgress() {
+        entry.getInputs().progress().takeRecords(getImage()).forEach(entry::addRecord);
     }
 
     /**
@@ -162,13 +158,13 @@ public final class EntryBuilder {
 
     /**
      * Takes demoted brokers out of leaderships and ISRs, and returns up to {@code maxPreferenceMoves} partitions to their
-     * preferred leaders, to each broker at most a hundredth of its partitions or one. It scans all partitions.
+     * preferred leaders, to each broker at most a hundredth of its partitions or one.
      *
-     * @param rates returns a partition's bytes per second
+     * @param rates the bytes per second of the partitions that are not idle
      * @param allowsLoadMove whether one partition of an overloaded leader may move
      * @return whether such a partition has moved
      */
-    public boolean balanceLeaders(ToDoubleFunction<PartitionId> rates, int maxPreferenceMoves, boolean allowsLoadMove) {
+    public boolean balanceLeaders(Map<PartitionId, Double> rates, int maxPreferenceMoves, boolean allowsLoadMove) {
         return new LeaderBalancer(entry, elections, rates).moveLeaders(maxPreferenceMoves, allowsLoadMove);
     }
 
@@ -179,7 +175,7 @@ public final class EntryBuilder {
 
     /**
      * Stops waiting for eligible replicas whose brokers all satisfy {@code isLongUnavailable}. A fully uploaded partition
-     * resumes; any other gets a read-only leader until those replicas return. It scans all partitions.
+     * resumes; any other gets a read-only leader until those replicas return.
      */
     public void electWithoutUnavailableReplicas(IntPredicate isLongUnavailable) {
         elections.electWithoutUnavailableReplicas(isLongUnavailable);
@@ -190,7 +186,7 @@ public final class EntryBuilder {
         new OffsetsTopicGrowth(entry, replicaSets).addReplicas();
     }
 
-    /** Purges the deleted topics and hidden records whose delay has ended. It scans all partitions. */
+    /** Purges the deleted topics and hidden records whose delay has ended. */
     public void purgeDueDeletions() {
         deletions.purgeDueDeletions();
     }
@@ -287,8 +283,11 @@ public final class EntryBuilder {
                 return recovery.describeCopies(describe.partitionId());
             }
             case ControllerRequest.RecordCommittedLogs starts -> elections.recordCommittedLogs(starts.entries());
-            case ControllerRequest.ReportCommittedLogs report ->
-                entry.getInputs().logReports().addCommittedLogs(report);
+            case ControllerRequest.ReportProgress report ->
+                entry.getInputs().progress().addReport(getImage(), report);
+            case ControllerRequest.DescribeEndOffsets describe -> {
+                return entry.getInputs().progress().describeEndOffsets(getImage(), describe.topicIds());
+            }
             case ControllerRequest.AttachSegments attach -> {
                 detachedSegments.attachEvictedSegments(attach);
                 recovery.completeUpload(attach.partitionId());

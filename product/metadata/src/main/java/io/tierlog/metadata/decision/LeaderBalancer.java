@@ -4,15 +4,15 @@ import io.tierlog.common.PartitionId;
 import io.tierlog.metadata.BrokerRegistration;
 import io.tierlog.metadata.Partition;
 import io.tierlog.metadata.PartitionState;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.ToDoubleFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One pass over the partitions that have a working leader. {@link #chooseMove} is the only rule that replaces such a leader,
+ * One pass over the partitions whose working leader may be replaced. {@link #chooseMove} is the only rule that replaces such a leader,
  * so demotion, preference and load cannot undo each other. Every move adds a leader epoch, so each reason has a limit. See
  * {@code journal/leader-balancing.md}.
  */
@@ -49,23 +49,29 @@ final class LeaderBalancer {
 
     private final PendingEntry entry;
     private final Elections elections;
-    private final ToDoubleFunction<PartitionId> rates;
+    private final PartitionIndex index;
+    private final Map<PartitionId, Double> rates;
     private final Map<Integer, Double> loads = new HashMap<>();
-    private final Map<Integer, Integer> preferredCounts = new HashMap<>();
     private final Map<Integer, Integer> returnedCounts = new HashMap<>();
-    private final double referenceLoad;
+    private double referenceLoad;
     private int demotionMoveCount;
     private int preferenceMoveCount;
     private @Nullable Move bestLoadMove;
 
-    /** {@code rates} returns a partition's bytes per second. */
-    LeaderBalancer(PendingEntry entry, Elections elections, ToDoubleFunction<PartitionId> rates) {
+    /** {@code rates} has the bytes per second of the partitions that are not idle. */
+    LeaderBalancer(PendingEntry entry, Elections elections, Map<PartitionId, Double> rates) {
         this.entry = entry;
         this.elections = elections;
         this.rates = rates;
-        entry.getImage().forEachPartition((partitionId, partition) -> {
-            loads.merge(partition.state().leaderId(), rates.applyAsDouble(partitionId), Double::sum);
-            preferredCounts.merge(partition.state().replicas().getFirst(), 1, Integer::sum);
+        this.index = entry.updatePartitionIndex();
+    }
+
+    private void computeLoads() {
+        rates.forEach((partitionId, rate) -> {
+            Partition partition = entry.getImage().getPartition(partitionId);
+            if (partition != null) {
+                loads.merge(partition.state().leaderId(), rate, Double::sum);
+            }
         });
         long brokerCount = entry.getImage().brokers().values().stream()
                 .filter(broker -> broker.status() == BrokerRegistration.Status.ACTIVE && !broker.isDemoted())
@@ -76,17 +82,23 @@ final class LeaderBalancer {
 
     /** Applies the moves within the limits, and returns whether one of them was for load. */
     boolean moveLeaders(int maxPreferenceMoves, boolean allowsLoadMove) {
-        entry.getImage().forEachPartition((partitionId, partition) -> {
-            if (!partition.state().hasWritableLeader()) {
-                return;
-            }
-            Move move = chooseMove(partitionId, partition.state());
-            if (move != null && admitMove(move, maxPreferenceMoves)) {
-                applyChange(partitionId, move.leaderId());
-            } else if (partition.state().isr().stream().anyMatch(elections::isDemoted)) {
-                applyChange(partitionId, partition.state().leaderId());
-            }
-        });
+        Collection<BrokerRegistration> brokers = entry.getImage().brokers().values();
+        boolean hasDemotion = brokers.stream().anyMatch(BrokerRegistration::isDemoted);
+        List<PartitionId> displacedIds = maxPreferenceMoves == 0 ? List.of() : index.listWithNonPreferredLeader();
+        if (!hasDemotion && !allowsLoadMove && displacedIds.isEmpty()) {
+            return false;
+        }
+        computeLoads();
+        if (hasDemotion || (allowsLoadMove && brokers.stream().anyMatch(broker -> isOverloaded(broker.brokerId())))) {
+            entry.getImage()
+                    .forEachPartition((partitionId, partition) ->
+                            evaluatePartition(partitionId, partition.state(), maxPreferenceMoves));
+        } else {
+            displacedIds.stream()
+                    .takeWhile(_ -> preferenceMoveCount < maxPreferenceMoves)
+                    .forEach(partitionId -> evaluatePartition(
+                            partitionId, entry.requirePartition(partitionId).state(), maxPreferenceMoves));
+        }
         // Any other move has changed the loads with which the best one was chosen.
         if (!allowsLoadMove || bestLoadMove == null || demotionMoveCount + preferenceMoveCount > 0) {
             return false;
@@ -95,12 +107,28 @@ final class LeaderBalancer {
         return true;
     }
 
+    private void evaluatePartition(PartitionId partitionId, PartitionState state, int maxPreferenceMoves) {
+        if (!state.hasWritableLeader()) {
+            return;
+        }
+        Move move = chooseMove(partitionId, state);
+        if (move != null && admitMove(move, maxPreferenceMoves)) {
+            applyChange(partitionId, move.leaderId());
+        } else if (state.isr().stream().anyMatch(elections::isDemoted)) {
+            applyChange(partitionId, state.leaderId());
+        }
+    }
+
+    private boolean isOverloaded(int brokerId) {
+        return getLoad(brokerId) > OVERLOAD_RATIO * referenceLoad;
+    }
+
     /** Returns a better leader for the partition, or null. */
     private @Nullable Move chooseMove(PartitionId partitionId, PartitionState state) {
         int leaderId = state.leaderId();
         int preferredId = state.replicas().getFirst();
         boolean demoted = elections.isDemoted(leaderId);
-        boolean overloaded = getLoad(leaderId) > OVERLOAD_RATIO * referenceLoad;
+        boolean overloaded = isOverloaded(leaderId);
         if ((leaderId == preferredId && !demoted && !overloaded) || state.isr().size() < state.minIsrSize()) {
             return null;
         }
@@ -110,7 +138,7 @@ final class LeaderBalancer {
         if (candidates.isEmpty()) {
             return null;
         }
-        double rate = rates.applyAsDouble(partitionId);
+        double rate = rates.getOrDefault(partitionId, 0.0);
         double minGain = MIN_GAIN_RATIO * referenceLoad;
         int leastLoadedId = candidates.stream()
                 .min(Comparator.comparingDouble(this::getLoad))
@@ -136,7 +164,7 @@ final class LeaderBalancer {
         return switch (move.reason()) {
             case DEMOTION -> ++demotionMoveCount <= MAX_DEMOTION_MOVES;
             case PREFERENCE -> {
-                int limit = Math.max(1, preferredCounts.getOrDefault(move.leaderId(), 0) / PREFERRED_LEADER_STEP_COUNT);
+                int limit = Math.max(1, index.getPreferredCount(move.leaderId()) / PREFERRED_LEADER_STEP_COUNT);
                 yield returnedCounts.merge(move.leaderId(), 1, Integer::sum) <= limit
                         && ++preferenceMoveCount <= maxPreferenceMoves;
             }
@@ -156,8 +184,8 @@ final class LeaderBalancer {
         PartitionChange change = new PartitionChange(partitionId, partition);
         if (leaderId != state.leaderId()) {
             change.electLeader(leaderId);
-            loads.merge(state.leaderId(), -rates.applyAsDouble(partitionId), Double::sum);
-            loads.merge(leaderId, rates.applyAsDouble(partitionId), Double::sum);
+            loads.merge(state.leaderId(), -rates.getOrDefault(partitionId, 0.0), Double::sum);
+            loads.merge(leaderId, rates.getOrDefault(partitionId, 0.0), Double::sum);
         }
         List<Integer> remainingIsr = state.isr().stream()
                 .filter(brokerId -> brokerId == leaderId || !elections.isDemoted(brokerId))

@@ -8,6 +8,8 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * The active controller's moving average of each partition's ingest, in bytes per second. It is derived from the committed
@@ -20,42 +22,57 @@ public final class PartitionRates {
     /** The record size of a partition that has uploaded nothing yet. */
     private static final double ASSUMED_RECORD_BYTES = 1_000;
 
+    private static final double IDLE_BYTES_PER_SECOND = 1;
+
     private record Sample(int leaderEpoch, long endOffset, double recordBytes, double recordsPerSecond) {}
 
     private Map<PartitionId, Sample> samples = Map.of();
+    private Map<PartitionId, Double> bytesPerSecond = Map.of();
     private Map<Integer, Double> brokerTraffic = Map.of();
     private long sampleTimeMs;
 
-    /** Takes a sample if one is due at the cluster time of {@code image}. */
-    public void sampleImage(MetadataImage image) {
+    /** Takes a sample if one is due at the cluster time of {@code image}, and returns whether it did. It visits no idle partition. */
+    public boolean sampleProgress(MetadataImage image, ProgressTable progress) {
         long elapsedMs = image.clusterTimeMs() - sampleTimeMs;
         if (elapsedMs < SAMPLE_INTERVAL_MS) {
-            return;
+            return false;
         }
         sampleTimeMs = image.clusterTimeMs();
+        Set<PartitionId> activeIds = progress.retainActivePartitions(image);
         Map<PartitionId, Sample> newSamples = new LinkedHashMap<>();
-        image.forEachPartition((partitionId, partition) -> newSamples.put(
-                partitionId,
-                computeSample(
-                        partitionId,
-                        partition,
-                        image.getCommittedLog(partitionId).endOffset(),
-                        elapsedMs)));
-        samples = newSamples;
+        Map<PartitionId, Double> rates = new LinkedHashMap<>();
         Map<Integer, Double> traffic = new HashMap<>();
-        image.forEachPartition((partitionId, partition) -> {
-            List<Integer> replicas = partition.state().replicas();
-            for (int brokerId : replicas) {
-                int transferCount = brokerId == partition.state().leaderId() ? replicas.size() : 1;
-                traffic.merge(brokerId, transferCount * getBytesPerSecond(partitionId), Double::sum);
-            }
-        });
+        Stream.concat(activeIds.stream(), samples.keySet().stream().filter(id -> !activeIds.contains(id)))
+                .forEach(partitionId -> {
+                    Partition partition = image.getPartition(partitionId);
+                    if (partition == null) {
+                        return;
+                    }
+                    Sample sample = computeSample(
+                            partitionId,
+                            partition,
+                            progress.getCommittedLog(image, partitionId).endOffset(),
+                            elapsedMs);
+                    double rate = sample.recordsPerSecond() * sample.recordBytes();
+                    if (rate >= IDLE_BYTES_PER_SECOND || activeIds.contains(partitionId)) {
+                        newSamples.put(partitionId, sample);
+                        rates.put(partitionId, rate);
+                        List<Integer> replicas = partition.state().replicas();
+                        for (int brokerId : replicas) {
+                            int transferCount = brokerId == partition.state().leaderId() ? replicas.size() : 1;
+                            traffic.merge(brokerId, transferCount * rate, Double::sum);
+                        }
+                    }
+                });
+        samples = newSamples;
+        bytesPerSecond = rates;
         brokerTraffic = traffic;
+        return true;
     }
 
-    public double getBytesPerSecond(PartitionId partitionId) {
-        Sample sample = samples.get(partitionId);
-        return sample == null ? 0 : sample.recordsPerSecond() * sample.recordBytes();
+    /** Returns the rates of the partitions that are not idle. */
+    public Map<PartitionId, Double> getBytesPerSecond() {
+        return bytesPerSecond;
     }
 
     /** Returns the bytes per second that the broker received and replicated at the last sample. */

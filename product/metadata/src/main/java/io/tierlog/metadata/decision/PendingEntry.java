@@ -50,6 +50,12 @@ final class PendingEntry {
         return inputs;
     }
 
+    /** Returns the index of the image after the records so far. It takes time for each topic, so a decision calls it once. */
+    PartitionIndex updatePartitionIndex() {
+        inputs.partitionIndex().followImage(image);
+        return inputs.partitionIndex();
+    }
+
     Topic requireTopic(UUID topicId) {
         Topic topic = image.getTopic(topicId);
         if (topic == null) {

@@ -1,6 +1,5 @@
 package io.tierlog.metadata.decision;
 
-import io.tierlog.common.LogPosition;
 import io.tierlog.common.PartitionId;
 import io.tierlog.common.RequestException;
 import io.tierlog.metadata.BrokerRegistration;
@@ -222,16 +221,6 @@ public final class TailDecisions {
                 .forEach(earlier -> changeStatus(earlier, Status.ABANDONED));
         if (request.trimSequence() > stream.trimSequence()) {
             entry.addRecord(new MetadataRecord.TailStreamTrimmed(stream.streamId(), request.trimSequence()));
-        }
-        List<TailExtent> extents = request.extents().stream()
-                .filter(extent -> !extent.isRedundant(image)
-                        && extent.end()
-                                        .compareTo(tail.confirmedEnds()
-                                                .getOrDefault(extent.partitionId(), LogPosition.EMPTY))
-                                > 0)
-                .toList();
-        if (!extents.isEmpty()) {
-            entry.addRecord(new MetadataRecord.TailEndsConfirmed(extents));
         }
     }
 

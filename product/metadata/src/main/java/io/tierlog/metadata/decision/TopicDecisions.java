@@ -167,7 +167,7 @@ final class TopicDecisions {
                                     replicaCount,
                                     maxPartitionCount,
                                     maxReplicaCount,
-                                    MetadataLimits.describeHeapLimit(entry.getImage())));
+                                    MetadataLimits.describePartitionLimit(entry.getImage())));
         }
         Optional<RetiredName> predecessors = RetiredName.findPredecessors(entry.getImage(), topic.name());
         int leaderEpoch = deletions.selectLeaderEpoch(predecessors);

@@ -15,7 +15,6 @@ import io.tierlog.metadata.OpenUpload;
 import io.tierlog.metadata.PageReference;
 import io.tierlog.metadata.RemoteSegment;
 import io.tierlog.metadata.SavedProducers;
-import io.tierlog.metadata.TailExtent;
 import io.tierlog.metadata.TailStream;
 import io.tierlog.metadata.TopicLink;
 import io.tierlog.metadata.access.AclEntry;
@@ -26,6 +25,7 @@ import io.tierlog.metadata.access.Requester;
 import io.tierlog.metadata.access.ScramCredential;
 import io.tierlog.metadata.access.ScramIdentity;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.UUID;
@@ -129,10 +129,33 @@ public sealed interface ControllerRequest<R> {
             implements ControllerRequest<Done> {}
 
     /**
-     * The high watermarks of one shard's leaders. The controller answers at once and records them with its next tick, so a
-     * leader repeats its report until an image has it.
+     * The encoded {@link PartitionProgress} of one shard's leaders. The controller answers at once and keeps it in memory, so leaders
+     * repeat it.
      */
-    record ReportCommittedLogs(List<MetadataRecord.CommittedLogEntry> entries) implements ControllerRequest<Done> {}
+    record ReportProgress(byte[] entries) implements ControllerRequest<Done> {
+        public static ReportProgress fromEntries(List<PartitionProgress> entries) {
+            return new ReportProgress(PartitionProgress.encodeEntries(entries));
+        }
+
+        @Override
+        public boolean equals(@Nullable Object other) {
+            return other instanceof ReportProgress report && Arrays.equals(entries, report.entries);
+        }
+
+        @Override
+        public int hashCode() {
+            return Arrays.hashCode(entries);
+        }
+    }
+
+    /** Changes nothing. Returns what the leaders of these topics have reported; an unknown topic has no entry. */
+    record DescribeEndOffsets(List<UUID> topicIds) implements ControllerRequest<EndOffsets> {}
+
+    /** Lower bounds of the high watermarks. */
+    record EndOffsets(List<TopicEndOffsets> topics) {}
+
+    /** {@code endOffsets} is in the order of the partition indexes. */
+    record TopicEndOffsets(UUID topicId, List<Long> endOffsets) {}
 
     /** Records the epochs of new leaders, or high watermarks, at once. An entry with the epochs of a replaced leader is ignored. */
     record RecordCommittedLogs(List<MetadataRecord.CommittedLogEntry> entries) implements ControllerRequest<Done> {}
@@ -403,12 +426,8 @@ public sealed interface ControllerRequest<R> {
     record RegisterTailStream(int brokerId, long brokerEpoch, long previousStreamId)
             implements ControllerRequest<TailStream> {}
 
-    /**
-     * States that the stream's objects below {@code trimSequence} are redundant, that the store has confirmed {@code extents}, and
-     * that the broker has left its earlier streams.
-     */
-    record AdvanceTailStream(long streamId, long trimSequence, List<TailExtent> extents)
-            implements ControllerRequest<Done> {}
+    /** States that the stream's objects below {@code trimSequence} are redundant, and that the broker has left its earlier streams. */
+    record AdvanceTailStream(long streamId, long trimSequence) implements ControllerRequest<Done> {}
 
     /**
      * States that no readable tail object has {@code endOffset}. The gap of the recovery starts there if the operator has

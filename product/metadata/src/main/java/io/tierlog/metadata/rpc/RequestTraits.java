@@ -24,6 +24,7 @@ import io.tierlog.metadata.rpc.ControllerRequest.CreateTopic;
 import io.tierlog.metadata.rpc.ControllerRequest.DeleteHold;
 import io.tierlog.metadata.rpc.ControllerRequest.DeleteTopic;
 import io.tierlog.metadata.rpc.ControllerRequest.DescribeCopies;
+import io.tierlog.metadata.rpc.ControllerRequest.DescribeEndOffsets;
 import io.tierlog.metadata.rpc.ControllerRequest.DescribeUpgrade;
 import io.tierlog.metadata.rpc.ControllerRequest.DiscardObject;
 import io.tierlog.metadata.rpc.ControllerRequest.DiscardTail;
@@ -40,10 +41,10 @@ import io.tierlog.metadata.rpc.ControllerRequest.RecoverPartition;
 import io.tierlog.metadata.rpc.ControllerRequest.RegisterTailStream;
 import io.tierlog.metadata.rpc.ControllerRequest.ReleaseReadAhead;
 import io.tierlog.metadata.rpc.ControllerRequest.ReplaceSegments;
-import io.tierlog.metadata.rpc.ControllerRequest.ReportCommittedLogs;
 import io.tierlog.metadata.rpc.ControllerRequest.ReportFailedPut;
 import io.tierlog.metadata.rpc.ControllerRequest.ReportLog;
 import io.tierlog.metadata.rpc.ControllerRequest.ReportObjectCheck;
+import io.tierlog.metadata.rpc.ControllerRequest.ReportProgress;
 import io.tierlog.metadata.rpc.ControllerRequest.ReserveOffsets;
 import io.tierlog.metadata.rpc.ControllerRequest.ResignLeadership;
 import io.tierlog.metadata.rpc.ControllerRequest.SetBrokerDrained;
@@ -119,11 +120,12 @@ public record RequestTraits(
                 TIERING.withQueuedDeletions().withResources(new ChangedResource.Partition(advance.partitionId()));
 
             case ReadBarrier _, RecordActions _, AllocateProducerIds _, EnableDeletion _ -> ADMINISTRATION;
-            case WithdrawReplica _, ReportCommittedLogs _, ElectPreferredLeader _, ReserveOffsets _ -> ADMINISTRATION;
+            case WithdrawReplica _, ReportProgress _, ElectPreferredLeader _, ReserveOffsets _ -> ADMINISTRATION;
             case ReportObjectCheck _, AttachSegments _, SkipUploads _, SupersedeRecords _ -> ADMINISTRATION;
             case RegisterTailStream _, AdvanceTailStream _, ShortenRecovery _ -> ADMINISTRATION;
             case AdvanceCompaction _, CompleteCompaction _ -> ADMINISTRATION;
             case ReplaceSegments _ -> ADMINISTRATION.withQueuedDeletions();
+            case DescribeEndOffsets _ -> ADMINISTRATION;
             case ConfirmSnapshot _ -> ADMINISTRATION.withSnapshotWait();
 
             case CreateTopic create ->

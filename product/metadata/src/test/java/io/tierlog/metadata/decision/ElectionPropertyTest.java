@@ -104,7 +104,7 @@ class ElectionPropertyTest {
                 injectDiskFault(brokerId);
             } else if (choice < 33) {
                 cluster.runOperation(entry -> entry.electWithoutUnavailableReplicas(_ -> true));
-                cluster.runOperation(entry -> entry.balanceLeaders(_ -> 0, 1, false));
+                cluster.runOperation(entry -> entry.balanceLeaders(Map.of(), 1, false));
                 cluster.runOperation(
                         entry -> entry.confirmSnapshot(cluster.image.position().index()));
             } else if (choice < 36 && fault == DiskFault.ERASURES) {

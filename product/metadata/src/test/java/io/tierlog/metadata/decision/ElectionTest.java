@@ -15,6 +15,7 @@ import io.tierlog.metadata.rpc.ControllerRequest.ReportLog;
 import io.tierlog.metadata.rpc.ControllerRequest.ResignLeadership;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.apache.kafka.common.protocol.Errors;
@@ -238,9 +239,9 @@ class ElectionTest {
                 .filter(state -> state.leaderId() == state.replicas().getFirst())
                 .map(PartitionState::leaderId);
 
-        cluster.runOperation(entry -> entry.balanceLeaders(_ -> 0, 8, false));
+        cluster.runOperation(entry -> entry.balanceLeaders(Map.of(), 8, false));
         assertThat(listPreferredLeaders.get()).containsExactlyInAnyOrder(1, 1, 1, 2);
-        cluster.runOperation(entry -> entry.balanceLeaders(_ -> 0, 2, false));
+        cluster.runOperation(entry -> entry.balanceLeaders(Map.of(), 2, false));
         assertThat(listPreferredLeaders.get()).hasSize(6);
     }
 

@@ -2,12 +2,9 @@ package io.tierlog.metadata.decision;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tierlog.common.EpochStart;
+import io.tierlog.common.LogPosition;
 import io.tierlog.common.PartitionId;
-import io.tierlog.metadata.CommittedLog;
 import io.tierlog.metadata.DemotionCause;
-import io.tierlog.metadata.MetadataRecord.CommittedLogEntry;
-import io.tierlog.metadata.rpc.ControllerRequest;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;
@@ -74,16 +71,12 @@ class LeaderBalancerTest {
         cluster.uploadSegment(partitionId, 2);
         PartitionRates measuredRates = new PartitionRates();
         for (int second = 1; second <= 200; second++) {
-            CommittedLog log = new CommittedLog(List.of(new EpochStart(0, 0)), 0, 1_000L * second);
-            cluster.sendRequest(
-                    new ControllerRequest.ReportCommittedLogs(List.of(new CommittedLogEntry(partitionId, log))));
-            cluster.runOperation(entry -> {
-                entry.recordCommittedLogs();
-                entry.advanceClusterTime(entry.getImage().clusterTimeMs() + 1_000);
-            });
-            measuredRates.sampleImage(cluster.image);
+            cluster.reportProgress(partitionId, new LogPosition(0, 1_000L * second), LogPosition.EMPTY, false);
+            cluster.runOperation(
+                    entry -> entry.advanceClusterTime(entry.getImage().clusterTimeMs() + 1_000));
+            measuredRates.sampleProgress(cluster.image, cluster.getProgress());
         }
-        assertThat(measuredRates.getBytesPerSecond(partitionId)).isBetween(49_000.0, 50_001.0);
+        assertThat(measuredRates.getBytesPerSecond().get(partitionId)).isBetween(49_000.0, 50_001.0);
         assertThat(measuredRates.getBrokerTraffic(1)).isEqualTo(3 * measuredRates.getBrokerTraffic(2));
     }
 
@@ -103,7 +96,7 @@ class LeaderBalancerTest {
         for (int pass = 0; pass < passCount; pass++) {
             Map<PartitionId, Double> noisyRates = new LinkedHashMap<>(rates);
             noisyRates.replaceAll((_, rate) -> rate * random.nextDouble(0.95, 1.05));
-            cluster.runOperation(entry -> entry.balanceLeaders(id -> noisyRates.getOrDefault(id, 0.0), 8, true));
+            cluster.runOperation(entry -> entry.balanceLeaders(noisyRates, 8, true));
         }
         return sumLeaderEpochs() - initialEpochSum;
     }

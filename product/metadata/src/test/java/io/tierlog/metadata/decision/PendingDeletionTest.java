@@ -157,6 +157,8 @@ class PendingDeletionTest {
                 (_, _) -> false,
                 _ -> StoreAccess.UNKNOWN,
                 new LogReports(),
+                new ProgressTable(),
+                new PartitionIndex(),
                 () -> 0,
                 () -> 0,
                 deletionDelay.toMillis());

@@ -3,14 +3,12 @@ package io.tierlog.metadata.decision;
 import static io.tierlog.metadata.decision.TestCluster.assertRefused;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tierlog.common.EpochStart;
+import io.tierlog.common.LogPosition;
 import io.tierlog.common.OffsetRange;
 import io.tierlog.common.PartitionId;
 import io.tierlog.metadata.AssignmentSnapshot;
 import io.tierlog.metadata.BrokerRegistration.Status;
-import io.tierlog.metadata.CommittedLog;
 import io.tierlog.metadata.MetadataImage;
-import io.tierlog.metadata.MetadataRecord;
 import io.tierlog.metadata.PartitionState;
 import io.tierlog.metadata.RemoteSegment;
 import io.tierlog.metadata.rpc.ControllerRequest;
@@ -287,9 +285,8 @@ class SurvivingCopiesTest {
     }
 
     private void recordCommit(int epoch, long endOffset) {
-        cluster.sendRequest(new ControllerRequest.ReportCommittedLogs(List.of(new MetadataRecord.CommittedLogEntry(
-                partition, new CommittedLog(List.of(new EpochStart(epoch, 0)), epoch, endOffset)))));
-        cluster.runOperation(EntryBuilder::recordCommittedLogs);
+        cluster.reportProgress(partition, new LogPosition(epoch, endOffset), LogPosition.EMPTY, true);
+        cluster.runOperation(EntryBuilder::recordProgress);
     }
 
     private OffsetRange recoverPartition() {

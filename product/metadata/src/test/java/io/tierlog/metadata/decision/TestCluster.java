@@ -27,6 +27,7 @@ import io.tierlog.metadata.rpc.ControllerRequest.CommitSegment;
 import io.tierlog.metadata.rpc.ControllerRequest.CreateTopic;
 import io.tierlog.metadata.rpc.ControllerRequest.IsrMember;
 import io.tierlog.metadata.rpc.ControllerRequest.ReportLog;
+import io.tierlog.metadata.rpc.PartitionProgress;
 import io.tierlog.metadata.wire.LogEntry;
 import java.util.HashSet;
 import java.util.List;
@@ -254,5 +255,15 @@ final class TestCluster {
     void confirmDeletions(List<PendingDeletion> deletions) {
         runOperation(entry -> entry.confirmDeletions(
                 deletions.stream().map(PendingDeletion::deletionId).toList()));
+    }
+
+    void reportProgress(
+            PartitionId partitionId, LogPosition committedEnd, LogPosition storedEnd, boolean requiresRecord) {
+        sendRequest(ControllerRequest.ReportProgress.fromEntries(
+                List.of(new PartitionProgress(partitionId, committedEnd, storedEnd, requiresRecord))));
+    }
+
+    ProgressTable getProgress() {
+        return inputs.progress();
     }
 }

@@ -126,7 +126,7 @@ class TopicTest {
     @Test
     void balancesAndLimitsTopicsThatOneEntryCreates() {
         TestCluster large = new TestCluster(3);
-        large.createTopic("first", MetadataLimits.MAX_PARTITION_COUNT - 300, 1);
+        large.createTopic("first", MetadataLimits.BASE_PARTITION_COUNT - 300, 1);
         large.runOperation(entry -> {
             for (int index = 0; index < 300; index++) {
                 entry.decideRequest(new CreateTopic("checked-" + index, 1, 1, List.of(), new TreeMap<>(), true));
@@ -139,7 +139,7 @@ class TopicTest {
         int[] leaderCounts = new int[3];
         large.image.forEachPartition(
                 (_, partition) -> leaderCounts[partition.state().leaderId() - 1]++);
-        assertThat(leaderCounts).containsOnly(MetadataLimits.MAX_PARTITION_COUNT / 3);
+        assertThat(leaderCounts).containsOnly(MetadataLimits.BASE_PARTITION_COUNT / 3);
         assertThat(large.createTopic(Topic.OFFSETS_TOPIC_NAME, 16, 3).partitions())
                 .hasSize(16);
     }
@@ -182,7 +182,7 @@ class TopicTest {
     @Test
     void keepsTheLargestEntriesBelowFourMegabytes() {
         TestCluster largeCluster = new TestCluster(4);
-        largeCluster.createTopic("events", MetadataLimits.MAX_PARTITION_COUNT, 4);
+        largeCluster.createTopic("events", MetadataLimits.BASE_PARTITION_COUNT, 4);
         assertThat(largeCluster.lastEntrySizeBytes).isLessThan(4_000_000);
         largeCluster.setStatus(Status.FENCED, 1);
         assertThat(largeCluster.lastEntrySizeBytes).isLessThan(4_000_000);

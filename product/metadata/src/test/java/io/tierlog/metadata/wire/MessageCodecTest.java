@@ -6,11 +6,15 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.tierlog.common.format.BlobFormat;
+import io.tierlog.common.format.CorruptDataException;
 import io.tierlog.common.format.FeatureLevels;
 import io.tierlog.common.format.NewerVersionException;
+import io.tierlog.metadata.MetadataPosition;
+import io.tierlog.metadata.MetadataRecord;
 import io.tierlog.metadata.rpc.ControllerRequest;
 import java.io.IOException;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
 
@@ -50,5 +54,21 @@ class MessageCodecTest {
     private static void assertRefusal(byte[] bytes) {
         assertThatThrownBy(() -> BrokerMessage.CODEC.decodeFrame(Unpooled.wrappedBuffer(bytes)))
                 .isInstanceOf(IOException.class);
+    }
+
+    @Test
+    void compressesALargeBroadcastAndRefusesItsTruncation() throws IOException {
+        ControllerMessage delta = new ControllerMessage.Delta(
+                new MetadataPosition(1, 2),
+                new LogEntry(1, 1, 1, 0, Collections.nCopies(1_000, new MetadataRecord.BrokerUnregistered(7))));
+        int level = FeatureLevels.SUPPORTED.minLevel();
+        byte[] frame = ControllerMessage.CODEC.encodeBroadcast(delta, level);
+
+        assertThat(frame.length).isLessThan(ControllerMessage.CODEC.encodeMessage(delta, level).length / 10);
+        assertThat(ControllerMessage.CODEC.decodeFrame(Unpooled.wrappedBuffer(frame)))
+                .isEqualTo(delta);
+        assertThatThrownBy(
+                        () -> ControllerMessage.CODEC.decodeFrame(Unpooled.wrappedBuffer(frame, 0, frame.length - 10)))
+                .isInstanceOf(CorruptDataException.class);
     }
 }

@@ -333,8 +333,9 @@ final class FollowerStream implements ConnectionHandler {
         long highWatermark = received.readLong();
         long visibleEndOffset = received.readLong();
         long stableEndOffset = received.readLong();
+        long storedEndOffset = received.readLong();
         if (follower != null) {
-            follower.advanceWatermarks(highWatermark, visibleEndOffset, stableEndOffset);
+            follower.advanceWatermarks(highWatermark, visibleEndOffset, stableEndOffset, storedEndOffset);
         }
     }
 

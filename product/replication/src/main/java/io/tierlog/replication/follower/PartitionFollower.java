@@ -130,10 +130,12 @@ public final class PartitionFollower {
         log.addLeaderBlock(SharedBlock.copyBlock(startOffset, block));
     }
 
-    void advanceWatermarks(long leaderHighWatermark, long visibleEndOffset, long stableEndOffset) {
+    void advanceWatermarks(
+            long leaderHighWatermark, long visibleEndOffset, long stableEndOffset, long storedEndOffset) {
         accepted = true;
         log.advanceHighWatermark(Math.min(leaderHighWatermark, log.getEndOffset()));
         log.advanceReadLimits(visibleEndOffset, stableEndOffset);
+        log.advanceStoredEnd(storedEndOffset);
         replica.onCommitted();
     }
 

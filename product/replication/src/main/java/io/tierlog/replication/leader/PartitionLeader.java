@@ -9,7 +9,8 @@ import io.tierlog.metadata.Partition;
 import io.tierlog.metadata.PartitionState;
 import io.tierlog.metadata.Topic;
 import io.tierlog.metadata.rpc.ControllerRequest;
-import io.tierlog.replication.copies.CommittedLogReporter;
+import io.tierlog.replication.copies.EpochStartReporter;
+import io.tierlog.replication.copies.ProgressReporter;
 import io.tierlog.replication.protocol.ClusterView;
 import io.tierlog.replication.protocol.Pacing;
 import io.tierlog.replication.protocol.TickQueue;
@@ -37,7 +38,8 @@ public final class PartitionLeader implements Leadership {
     private final int leaderEpoch;
     private final CommitState commitState;
     private final LeaderRequests requests;
-    private final CommittedLogReporter committedLogReporter;
+    private final EpochStartReporter epochStartReporter;
+    private final ProgressReporter progressReporter;
     private final ClusterView cluster;
     private final Pacing pacing;
     private final ProbeCounter probes;
@@ -68,7 +70,8 @@ public final class PartitionLeader implements Leadership {
             Partition partition,
             ClusterView cluster,
             LeaderRequests requests,
-            CommittedLogReporter committedLogReporter,
+            EpochStartReporter epochStartReporter,
+            ProgressReporter progressReporter,
             Pacing pacing,
             FollowerWarmUp warmUp,
             ProbeCounter probes,
@@ -90,7 +93,8 @@ public final class PartitionLeader implements Leadership {
                 state.getEffectiveMinIsrSize(topic.config()),
                 remoteEndOffset);
         this.requests = requests;
-        this.committedLogReporter = committedLogReporter;
+        this.epochStartReporter = epochStartReporter;
+        this.progressReporter = progressReporter;
         this.cluster = cluster;
         this.pacing = pacing;
         this.probes = probes;
@@ -429,13 +433,13 @@ public final class PartitionLeader implements Leadership {
     /** Returns whether a restore would find this replica, and a recovery would know which records this epoch replaces. */
     private boolean isEpochDurable() {
         return isStoredReplica(commitState.getState().leaderId())
-                && committedLogReporter.isEpochStartRecorded(log.getPartitionId(), leaderEpoch);
+                && epochStartReporter.isEpochStartRecorded(log.getPartitionId(), leaderEpoch);
     }
 
     private void recordEpochStart() {
-        if (!epochStartInFlight && !committedLogReporter.isEpochStartRecorded(log.getPartitionId(), leaderEpoch)) {
+        if (!epochStartInFlight && !epochStartReporter.isEpochStartRecorded(log.getPartitionId(), leaderEpoch)) {
             epochStartInFlight = true;
-            committedLogReporter.recordEpochStart(log, remoteEndOffset, () -> {
+            epochStartReporter.recordEpochStart(log, remoteEndOffset, () -> {
                 epochStartInFlight = false;
                 advanceHighWatermark();
             });
@@ -476,7 +480,7 @@ public final class PartitionLeader implements Leadership {
         proposeChanges();
         advanceHighWatermark();
         if (isEpochMarkerCommitted()) {
-            committedLogReporter.recordCommit(log);
+            progressReporter.recordCommit(log);
         } else {
             recordEpochStart();
         }

@@ -11,7 +11,8 @@ import io.tierlog.metadata.BrokerRegistration;
 import io.tierlog.metadata.Partition;
 import io.tierlog.metadata.Topic;
 import io.tierlog.metadata.rpc.ControllerClient;
-import io.tierlog.replication.copies.CommittedLogReporter;
+import io.tierlog.replication.copies.EpochStartReporter;
+import io.tierlog.replication.copies.ProgressReporter;
 import io.tierlog.replication.protocol.ClusterView;
 import io.tierlog.replication.protocol.FrameCompressor;
 import io.tierlog.replication.protocol.Pacing;
@@ -39,7 +40,8 @@ public final class ShardLeaders {
     private final @Nullable ZstdCodec crossRackCodec;
     private final Function<PartitionId, @Nullable PartitionLeader> leaderLookup;
     private final LeaderRequests requests;
-    private final CommittedLogReporter committedLogReporter;
+    private final EpochStartReporter epochStartReporter;
+    private final ProgressReporter progressReporter;
     private final ProbeCounter probes = new ProbeCounter();
     private final TickQueue ticks = new TickQueue();
     private final LastFollowerSampler followerSampler;
@@ -69,7 +71,8 @@ public final class ShardLeaders {
         this.crossRackCodec = crossRackCodec;
         this.leaderLookup = leaderLookup;
         this.requests = new LeaderRequests(loop, controller, environment.metrics());
-        this.committedLogReporter = new CommittedLogReporter(loop, cluster, controller);
+        this.epochStartReporter = new EpochStartReporter(loop, cluster, controller);
+        this.progressReporter = new ProgressReporter(cluster, controller);
         this.followerSampler = new LastFollowerSampler(environment.clock(), environment.metrics());
         this.lastFlushNanos = environment.clock().getMonotonicNanos();
     }
@@ -82,7 +85,8 @@ public final class ShardLeaders {
                 partition,
                 cluster,
                 requests,
-                committedLogReporter,
+                epochStartReporter,
+                progressReporter,
                 pacing,
                 warmUp,
                 probes,
@@ -118,8 +122,8 @@ public final class ShardLeaders {
         }
         List.copyOf(streams).forEach(LeaderStream::onTick);
         ticks.runTasks();
+        progressReporter.onTick();
         followerSampler.onTick();
-        committedLogReporter.onTick();
     }
 
     /** Sends what the streams have pending without waiting for the pacing, and has the followers sync it at once. */

@@ -217,7 +217,8 @@ final class Subscription implements FollowerLink {
                     .writeInt(handle)
                     .writeLong(sentHighWatermark)
                     .writeLong(log.getVisibleEndOffset())
-                    .writeLong(log.getStableEndOffset());
+                    .writeLong(log.getStableEndOffset())
+                    .writeLong(log.getStoredEndOffset());
         }
     }
 

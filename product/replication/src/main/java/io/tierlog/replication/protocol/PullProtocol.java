@@ -34,7 +34,7 @@ public final class PullProtocol {
     public static final byte EPOCH_MARKER = 13;
     /** Leader: handle, whether the first batch starts a segment, size, batches. */
     public static final byte BATCHES = 14;
-    /** Leader: handle, high watermark, visible end offset, stable end offset. The first one confirms that the follower's log is a prefix of the leader's. */
+    /** Leader: handle, high watermark, visible, stable and stored end offset. The first one confirms that the follower's log is a prefix of the leader's. */
     public static final byte HIGH_WATERMARK = 15;
     /** Leader: probe number, which the next pull returns. */
     public static final byte PROBE = 16;
@@ -98,7 +98,7 @@ public final class PullProtocol {
                     case EPOCH_MARKER, PROBE -> 8;
                     case BATCHES -> 9;
                     case BLOCK -> 13;
-                    case HIGH_WATERMARK -> 28;
+                    case HIGH_WATERMARK -> 36;
                     default -> throw createUnexpectedTypeException(type);
                 });
         return type;

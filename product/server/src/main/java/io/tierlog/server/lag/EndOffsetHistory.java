@@ -8,7 +8,7 @@ import java.util.Map;
 import java.util.UUID;
 import java.util.stream.IntStream;
 
-/** A bounded number of samples of all end offsets, whose distance grows with their age. It dates records without reading them. */
+/** A bounded number of samples of end offsets, whose distance grows with their age. It dates records without reading them. */
 final class EndOffsetHistory {
     private static final int MAX_SAMPLE_COUNT = 32;
 
@@ -16,7 +16,7 @@ final class EndOffsetHistory {
 
     private final List<Sample> samples = new ArrayList<>();
 
-    /** Adds the end offsets of each topic's partitions, by topic id. */
+    /** Adds the end offsets of the topics' partitions, by topic id. The caller may add topics until the next sample. */
     void addSample(long timeMs, Map<UUID, long[]> endOffsets) {
         samples.add(new Sample(timeMs, endOffsets));
         if (samples.size() > MAX_SAMPLE_COUNT) {

@@ -83,9 +83,9 @@ final class ProduceCodec {
                     ? new TopicKey(null, IdCodec.readId(frame))
                     : new TopicKey(frame.readString(readNameLength(frame, flexible), StandardCharsets.UTF_8), null);
             int partitionCount = readArrayLength(frame, flexible);
-            if (partitionCount > MetadataLimits.MAX_PARTITION_COUNT - appends.size()) {
+            if (partitionCount > MetadataLimits.BASE_PARTITION_COUNT - appends.size()) {
                 throw new InvalidRequestException(
-                        "Produce request has more than %d partitions".formatted(MetadataLimits.MAX_PARTITION_COUNT));
+                        "Produce request has more than %d partitions".formatted(MetadataLimits.BASE_PARTITION_COUNT));
             }
             for (; partitionCount > 0; partitionCount--) {
                 int index = frame.readInt();
@@ -275,7 +275,7 @@ final class ProduceCodec {
 
     private static int readArrayLength(ByteBuf frame, boolean flexible) {
         int length = readLength(frame, flexible);
-        if (length < 0 || length > MetadataLimits.MAX_PARTITION_COUNT) {
+        if (length < 0 || length > MetadataLimits.BASE_PARTITION_COUNT) {
             throw new InvalidRequestException("Produce request has an array with length=" + length);
         }
         return length;

@@ -73,6 +73,7 @@ final class DiskLocalLog implements LocalLog, SegmentAccess.ReadableLog, LogOwne
 
     private long visibleEndOffset;
     private long stableEndOffset;
+    private long storedEndOffset;
 
     DiskLocalLog(
             StorageConfig config,
@@ -186,6 +187,18 @@ final class DiskLocalLog implements LocalLog, SegmentAccess.ReadableLog, LogOwne
         visibleEndOffset = Math.max(visibleEndOffset, Math.min(newVisibleEndOffset, state.getHighWatermark()));
         stableEndOffset = Math.max(stableEndOffset, Math.min(newStableEndOffset, state.getHighWatermark()));
         return visibleEndOffset + stableEndOffset > previousSum;
+    }
+
+    @Override
+    public long getStoredEndOffset() {
+        return storedEndOffset;
+    }
+
+    @Override
+    public boolean advanceStoredEnd(long endOffset) {
+        long previousOffset = storedEndOffset;
+        storedEndOffset = Math.max(storedEndOffset, Math.min(endOffset, state.getHighWatermark()));
+        return storedEndOffset > previousOffset;
     }
 
     @Override
@@ -600,6 +613,7 @@ final class DiskLocalLog implements LocalLog, SegmentAccess.ReadableLog, LogOwne
         ledEpoch = LogPosition.NO_EPOCH;
         visibleEndOffset = Math.min(visibleEndOffset, offset);
         stableEndOffset = Math.min(stableEndOffset, offset);
+        storedEndOffset = Math.min(storedEndOffset, offset);
         flusher.flushLog(this);
         tailIndex.truncateAt(offset);
     }

@@ -51,12 +51,12 @@ public final class ShardTail {
     /** Starts to upload the tail of a new leader. {@code segmentCloser} closes the segment below its argument, if that is open. */
     public TailCursor openCursor(
             LocalLog log, int leaderEpoch, RemoteLog remoteLog, CommitAge commitAge, LongConsumer segmentCloser) {
-        LogPosition confirmedEnd = getConfirmedEnd(log.getPartitionId());
+        LogPosition confirmedEnd = image.tail().findConfirmedEnd(log.getPartitionId(), remoteLog.endOffset());
         TailCursor cursor = new TailCursor(
                 this, log, leaderEpoch, remoteLog, confirmedEnd, segmentCloser, confirmations.requireRound());
         cursors.add(cursor);
         unpublishedCursors.add(cursor);
-        cursor.recordCommit(commitAge.computeAgeNanos());
+        cursor.recordCommit(commitAge.computeAgeNanos(cursor.getStoredEndOffset()));
         return cursor;
     }
 
@@ -73,20 +73,14 @@ public final class ShardTail {
         return oldestCommitNanos;
     }
 
-    long findStoredEndOffset(PartitionId partitionId) {
-        return image.findStoredEndOffset(partitionId);
-    }
-
-    /** Returns how long the metadata has shown commits that are not in the bucket, or 0. */
-    long computeBacklogAgeMs(PartitionId partitionId) {
+    /** Returns how long the metadata has shown commits from {@code storedEndOffset} on, or 0. */
+    long computeBacklogAgeMs(PartitionId partitionId, long storedEndOffset) {
         CommittedLog committed = image.getCommittedLog(partitionId);
-        return committed.backlogTimeMs() == 0 || committed.endOffset() <= findStoredEndOffset(partitionId)
+        return committed.backlogTimeMs() == 0
+                        || committed.endOffset() <= storedEndOffset
+                        || committed.backlogOffset() < storedEndOffset
                 ? 0
                 : image.clusterTimeMs() - committed.backlogTimeMs();
-    }
-
-    private LogPosition getConfirmedEnd(PartitionId partitionId) {
-        return image.tail().confirmedEnds().getOrDefault(partitionId, LogPosition.EMPTY);
     }
 
     /** Notes a commit of {@code cursor} that is {@code ageNanos} old, and returns its time. */

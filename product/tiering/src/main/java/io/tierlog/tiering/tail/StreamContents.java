@@ -54,10 +54,6 @@ final class StreamContents {
         return confirmed.endSequence();
     }
 
-    List<TailExtent> getConfirmedExtents() {
-        return confirmed.extents();
-    }
-
     /** Adds the new blocks of the next key, and returns the {@link TailObject#streamExtents} of its object. */
     List<TailExtent> addObject(List<TailBlock> blocks, MetadataImage image) {
         if (image.clusterTimeMs() - lastExpirationTimeMs >= EXPIRATION_INTERVAL.toMillis()) {

@@ -3,23 +3,20 @@ package io.tierlog.tiering.tail;
 import io.tierlog.common.io.Clock;
 import io.tierlog.common.io.EventLoop;
 import io.tierlog.metadata.MetadataImage;
-import io.tierlog.metadata.TailExtent;
 import io.tierlog.metadata.TailStream;
 import io.tierlog.metadata.rpc.ControllerClient;
 import io.tierlog.metadata.rpc.ControllerRequest;
 import io.tierlog.objectformat.TailKey;
 import java.time.Duration;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Keeps one broker supplied with a stream that a snapshot in the bucket has, and reports its progress. Owned by the uploader's event loop. */
+/** Keeps one broker supplied with a stream that a snapshot in the bucket has, and reports its trims. Owned by the uploader's event loop. */
 final class StreamSession {
     private static final Logger LOG = LoggerFactory.getLogger(StreamSession.class);
     private static final Duration RETRY_DELAY = Duration.ofMillis(200);
 
-    /** A new leader uploads again what its predecessor stored after the last report. */
     private static final Duration REPORT_DELAY = Duration.ofSeconds(1);
 
     /** Segments close sooner, so only a partition without uploads blocks trims for this long. It then pins one stream and no later one. */
@@ -37,7 +34,7 @@ final class StreamSession {
     private @Nullable StreamContents successor;
     private boolean registering;
     private boolean reportPending;
-    private long reportedSequence;
+    private boolean isAdoptionReported;
     private long reportedTrimSequence;
     private long lastTrimNanos;
 
@@ -80,7 +77,7 @@ final class StreamSession {
     void adoptSuccessor() {
         current = successor;
         successor = null;
-        reportedSequence = -1;
+        isAdoptionReported = false;
         reportedTrimSequence = 0;
         lastTrimNanos = clock.getMonotonicNanos();
         scheduleReport();
@@ -93,7 +90,7 @@ final class StreamSession {
         registerSuccessor();
     }
 
-    /** Reports the confirmed objects soon, and then the trims for as long as the stream has objects. */
+    /** Reports the trims for as long as the stream has objects. */
     void scheduleReport() {
         if (!reportPending) {
             reportPending = true;
@@ -144,28 +141,23 @@ final class StreamSession {
         }
         long sequence = stream.getConfirmedSequence();
         long trimSequence = stream.advanceTrim(image);
-        if (sequence == reportedSequence && trimSequence == reportedTrimSequence) {
+        if (isAdoptionReported && trimSequence == reportedTrimSequence) {
             if (trimSequence < sequence) {
                 scheduleReport();
             }
             return;
         }
-        List<TailExtent> extents = stream.getConfirmedExtents().stream()
-                .filter(extent ->
-                        !extent.end().equals(image.tail().confirmedEnds().get(extent.partitionId())))
-                .toList();
         reportPending = true;
         Runnable scheduleNext = () -> {
             reportPending = false;
             scheduleReport();
         };
         loop.handleCompletion(
-                controller.sendRequest(
-                        new ControllerRequest.AdvanceTailStream(stream.getStreamId(), trimSequence, extents)),
+                controller.sendRequest(new ControllerRequest.AdvanceTailStream(stream.getStreamId(), trimSequence)),
                 _ -> {
                     if (stream.equals(current)) {
                         lastTrimNanos = trimSequence > reportedTrimSequence ? clock.getMonotonicNanos() : lastTrimNanos;
-                        reportedSequence = sequence;
+                        isAdoptionReported = true;
                         reportedTrimSequence = trimSequence;
                     }
                     scheduleNext.run();

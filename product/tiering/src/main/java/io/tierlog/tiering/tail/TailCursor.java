@@ -70,7 +70,8 @@ public final class TailCursor {
         // After an unnoticed rollback of every disk, this log may have other records below the confirmed end.
         LocalSegment segment = log.findSegment(confirmedEnd.endOffset() - 1);
         boolean isInLog = segment != null && segment.getEpoch() == confirmedEnd.epoch();
-        this.storedEndOffset = Math.max(remoteLog.endOffset(), isInLog ? confirmedEnd.endOffset() : 0);
+        this.storedEndOffset = Math.max(
+                Math.max(remoteLog.endOffset(), log.getStoredEndOffset()), isInLog ? confirmedEnd.endOffset() : 0);
         this.collectedEndOffset = storedEndOffset;
     }
 

@@ -126,7 +126,7 @@ final class SegmentUploader {
         return replica.getTopic().config().remoteAckEnabled()
                 && Math.min(offset, replica.getLog().getTransactions().getMarkerEndOffset())
                         > Math.max(
-                                replica.getRemoteLog().endOffset(),
+                                replica.getLog().getStoredEndOffset(),
                                 replica.getImage().findStoredEndOffset(replica.getPartitionId()));
     }
 

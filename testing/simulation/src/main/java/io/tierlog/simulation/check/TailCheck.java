@@ -156,7 +156,7 @@ public final class TailCheck {
                 .toList();
     }
 
-    private TailObject readIndex(String key) {
+    public TailObject readIndex(String key) {
         return indexesByKey.computeIfAbsent(key, _ -> {
             byte[] object = Objects.requireNonNull(bucket.findObject(key));
             try {

@@ -229,8 +229,13 @@ public final class InvariantChecker {
             if (partition == null) {
                 continue;
             }
-            checkReplicas(observation, partition);
             Partition previous = observation.partition;
+            if (previous == null && observation.commits.getEndOffset() == 0) {
+                // A partition that is added after a restore starts above a gap, which its replicas may have passed
+                // already.
+                recordGaps(observation, partition.remoteLog());
+            }
+            checkReplicas(observation, partition);
             if (partition != previous) {
                 observation.skips.checkState(partition.state(), hasRemoteAck(observation));
                 observation.commits.observeRemoteLog(partition.remoteLog());

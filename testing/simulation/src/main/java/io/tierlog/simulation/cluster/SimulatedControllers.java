@@ -94,23 +94,28 @@ public final class SimulatedControllers {
         // events.
         Simulation restoreSimulation = new Simulation(0);
         copyMissingObjects(simulation, restoreSimulation);
-        ObjectStore store = restoreSimulation.getObjectStore().createClient();
-        ObjectStore blockingStore = (ObjectStore) Proxy.newProxyInstance(
-                ObjectStore.class.getClassLoader(), new Class<?>[] {ObjectStore.class}, (proxy, method, arguments) -> {
-                    synchronized (restoreSimulation) {
-                        CompletableFuture<?> call =
-                                (CompletableFuture<?>) Objects.requireNonNull(method.invoke(store, arguments));
-                        restoreSimulation.runUntil(call::isDone);
-                        return call;
-                    }
-                });
         try {
-            committedImage = ClusterRestorer.restoreImage(blockingStore, null).image();
+            committedImage = ClusterRestorer.restoreImage(createBlockingStore(restoreSimulation), null)
+                    .image();
         } catch (IOException | InterruptedException e) {
             throw new AssertionError("The restore failed", e);
         }
         copyMissingObjects(restoreSimulation, simulation);
         quorum = new SimulatedQuorum(simulation, nodes, Controller.encodeInitialSnapshot(committedImage));
+    }
+
+    /** Returns a client of the simulation's store whose calls run the simulation until they are complete. */
+    public static ObjectStore createBlockingStore(Simulation simulation) {
+        ObjectStore store = simulation.getObjectStore().createClient();
+        return (ObjectStore) Proxy.newProxyInstance(
+                ObjectStore.class.getClassLoader(), new Class<?>[] {ObjectStore.class}, (proxy, method, arguments) -> {
+                    synchronized (simulation) {
+                        CompletableFuture<?> call =
+                                (CompletableFuture<?>) Objects.requireNonNull(method.invoke(store, arguments));
+                        simulation.runUntil(call::isDone);
+                        return call;
+                    }
+                });
     }
 
     /** Crashes, pauses or replaces the active controller, removes the quorum, or hides the outcomes of appends. */

@@ -29,6 +29,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -213,7 +214,11 @@ class BucketJobsTest {
         for (int index = 0; index < 8; index++) {
             cluster.createPartition("topic-" + index);
             simulation.runFor(Duration.ofMillis(500));
-            assertThat(loadNewestSnapshot().getTopic("topic-" + index)).isNotNull();
+            assertThat(loadBucketImage().getTopic("topic-" + index)).isNotNull();
+        }
+        for (int index = 0; index < 30; index++) {
+            cluster.createPartition("later-" + index);
+            simulation.runFor(Duration.ofSeconds(5));
         }
         assertThat(simulation.await(metadataBucket.listCluster(clusterId)).snapshots())
                 .hasSize(3);
@@ -227,7 +232,8 @@ class BucketJobsTest {
 
     @Test
     void prunesNoVerifiedSnapshotInFavorOfUnverifiedOnes() {
-        simulation.runFor(Duration.ofSeconds(5));
+        // The entries of this minute exceed the history, so the next change needs snapshots.
+        simulation.runFor(Duration.ofMinutes(1));
         List<String> oldKeys = listSnapshotKeys();
         store.setFaultInjector(call -> call.operation() == StoreCall.Operation.GET
                         && call.key().contains("/snapshot_")
@@ -262,7 +268,7 @@ class BucketJobsTest {
         simulation.runFor(Duration.ofSeconds(1));
         store.releaseCalls();
         simulation.runFor(Duration.ofSeconds(1));
-        assertThat(loadNewestSnapshot().getTopic("second")).isNotNull();
+        assertThat(loadBucketImage().getTopic("second")).isNotNull();
     }
 
     @Test
@@ -273,7 +279,7 @@ class BucketJobsTest {
         cluster.controllerNodes.forEach(cluster::startController);
         simulation.runUntil(
                 () -> cluster.controllers.values().stream().anyMatch(controller -> controller.getHaltReason() != null));
-        assertThat(loadNewestSnapshot().getTopic("events")).isNotNull();
+        assertThat(loadBucketImage().getTopic("events")).isNotNull();
     }
 
     @Test
@@ -285,7 +291,7 @@ class BucketJobsTest {
                         broker.node.allowFatalErrors(error -> error.getMessage().contains("generation=1")));
         int generation = simulation.await(metadataBucket.claimGeneration(clusterId));
         cluster.replaceQuorum(Controller.encodeInitialSnapshot(
-                Restoration.createFirstImage(loadNewestSnapshot(), generation, Map.of())));
+                Restoration.createFirstImage(loadBucketImage(), generation, Map.of())));
         simulation.runUntil(() -> cluster.brokers.values().stream()
                 .allMatch(broker -> broker.node.getFatalErrors().size() == 1));
         cluster.brokers.values().forEach(broker -> broker.node.crash());
@@ -310,12 +316,12 @@ class BucketJobsTest {
         assertThat(getPartition().state().hasWritableLeader()).isFalse();
         store.setOutage(false);
         simulation.runUntil(() -> getPartition().state().hasWritableLeader());
-        assertThat(loadNewestSnapshot().getPartition(partitionId).remoteLog().gaps())
+        assertThat(loadBucketImage().getPartition(partitionId).remoteLog().gaps())
                 .containsExactly(gap);
     }
 
-    private MetadataImage loadNewestSnapshot() {
-        return simulation.await(metadataBucket.loadNewestSnapshot(clusterId));
+    private MetadataImage loadBucketImage() {
+        return cluster.loadBucketImage(new TreeMap<>());
     }
 
     private Partition getPartition() {

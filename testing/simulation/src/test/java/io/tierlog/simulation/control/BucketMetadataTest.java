@@ -19,6 +19,7 @@ import io.tierlog.simulatedio.StoreFault;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.UUID;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.BeforeEach;
@@ -40,7 +41,7 @@ class BucketMetadataTest {
     }
 
     @Test
-    void confirmsASnapshotOnlyWhenTwoHaveBeenReadBack() {
+    void confirmsAChangeOnlyWhenItsObjectsHaveBeenReadBack() {
         assertThat(listSnapshots()).hasSize(2).allMatch(id -> loadSnapshot(id).getTopic("events") != null);
 
         store.setFaultInjector(
@@ -53,7 +54,7 @@ class BucketMetadataTest {
         store.clearFaults();
         waitForBucketProblem(problem -> problem.isEmpty());
         cluster.sendRequest(new ControllerRequest.ConfirmSnapshot());
-        assertThat(listSnapshots()).hasSize(2).allMatch(id -> loadSnapshot(id).getTopic("later") != null);
+        assertThat(cluster.loadBucketImage(new TreeMap<>()).getTopic("later")).isNotNull();
     }
 
     @Test

@@ -8,11 +8,13 @@ import io.tierlog.common.Endpoint;
 import io.tierlog.common.PartitionId;
 import io.tierlog.common.io.NodeEnvironment;
 import io.tierlog.controller.Controller;
+import io.tierlog.controller.restore.MetadataLoader;
 import io.tierlog.metadata.MetadataImage;
 import io.tierlog.metadata.rpc.ControllerRequest;
 import io.tierlog.metadata.rpc.ControllerRequest.CreateTopic;
 import io.tierlog.simulatedio.SimulatedNode;
 import io.tierlog.simulatedio.Simulation;
+import io.tierlog.simulation.cluster.SimulatedControllers;
 import io.tierlog.simulation.cluster.TinyConfigs;
 import io.tierlog.simulation.consensus.SimulatedQuorum;
 import java.io.IOException;
@@ -163,6 +165,20 @@ final class ControlPlane {
     /** Creates a topic with one partition on brokers 1, 2 and 3, which broker 1 leads. */
     PartitionId createPartition(String topicName) {
         return new PartitionId(sendRequest(buildCreation(topicName)).topicId(), 0);
+    }
+
+    /** Returns the image that a restore would load, and adds the damaged objects to {@code damageByKey}. */
+    MetadataImage loadBucketImage(Map<String, String> damageByKey) {
+        try {
+            return MetadataLoader.loadImage(
+                    SimulatedControllers.createBlockingStore(simulation),
+                    getImage().clusterId(),
+                    damageByKey);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        } catch (InterruptedException e) {
+            throw new AssertionError(e);
+        }
     }
 
     /** Returns the simulated time until {@code condition} holds. */

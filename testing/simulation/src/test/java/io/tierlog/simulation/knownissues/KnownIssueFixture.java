@@ -112,9 +112,20 @@ abstract class KnownIssueFixture {
 
     /** Returns when the metadata log has the change, whose acknowledgement may wait for the store. */
     void changeSettings(PartitionId partitionId, Map<String, String> settings) {
-        cluster.sendToController(new ControllerRequest.AlterTopicSettings(
-                partitionId.topicId(), new TreeMap<>(settings), List.of(), false, false));
-        runForSeconds(2);
+        // The request goes through a random broker, which may be stopped.
+        for (int attempt = 0; attempt < 10; attempt++) {
+            cluster.sendToController(new ControllerRequest.AlterTopicSettings(
+                    partitionId.topicId(), new TreeMap<>(settings), List.of(), false, false));
+            runForSeconds(2);
+            if (cluster.getImage()
+                    .getTopic(partitionId.topicId())
+                    .config()
+                    .explicitSettings()
+                    .entrySet()
+                    .containsAll(settings.entrySet())) {
+                break;
+            }
+        }
         assertThat(cluster.getImage().getTopic(partitionId.topicId()).config().explicitSettings())
                 .containsAllEntriesOf(settings);
     }

@@ -181,7 +181,7 @@ class SlowListingTest extends KnownIssueFixture {
                 .filter(key -> key.startsWith(createKey(0).formatStreamPrefix())
                         && store.getBucket().findObject(key).length > 0)
                 .toList();
-        return TailKey.parseSequence(keys.getLast()) + 1;
+        return keys.isEmpty() ? getStream().trimSequence() : TailKey.parseSequence(keys.getLast()) + 1;
     }
 
     private TailKey createKey(long sequence) {

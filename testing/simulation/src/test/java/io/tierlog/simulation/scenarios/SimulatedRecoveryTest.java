@@ -211,7 +211,10 @@ class SimulatedRecoveryTest extends SimulatedScenarioFixture {
     /** Returns three or more segments that no snapshot and no disk has. */
     private List<RemoteSegment> uploadSegmentsAfterTheNewestSnapshot() {
         simulation.runFor(Duration.ofSeconds(5));
-        store.setFaultInjector(call -> call.key().contains("/snapshot_") ? StoreFault.UNAVAILABLE : StoreFault.NONE);
+        store.setFaultInjector(call ->
+                call.operation() == StoreCall.Operation.PUT && call.key().startsWith(MetadataListing.KEY_PREFIX)
+                        ? StoreFault.UNAVAILABLE
+                        : StoreFault.NONE);
         for (int index = 0; index < 3; index++) {
             producer.produceBatches(2);
             cluster.flushPartition(partitionId, false);

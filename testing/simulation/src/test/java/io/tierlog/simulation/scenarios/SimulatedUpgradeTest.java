@@ -53,7 +53,7 @@ class SimulatedUpgradeTest extends SimulatedScenarioFixture {
         assertThat(finalizeUpgrade().featureLevel()).isEqualTo(NEXT_LEVEL);
         simulation.runFor(Duration.ofSeconds(5));
         assertThat(listDataOfNextLevel())
-                .anyMatch(name -> name.contains("snapshot_"))
+                .anyMatch(name -> name.contains("increment_"))
                 .anyMatch(name -> name.endsWith("metadata-position"));
         verifyHistory();
     }

@@ -42,6 +42,7 @@ class FrozenFormatsTest {
             "metadata.wire.BrokerMessage",
             "metadata.wire.ControllerMessage",
             "objectformat.AuditObject",
+            "objectformat.MetadataIncrement",
             "objectformat.StoredBlock$Codec");
 
     /** The other packages encode only the Kafka protocol, which clients negotiate. */

@@ -2,9 +2,11 @@ package io.tierlog.systemtests.harness;
 
 import io.tierlog.common.Metrics;
 import io.tierlog.controller.bucket.MetadataBucket;
+import io.tierlog.controller.restore.MetadataLoader;
 import io.tierlog.metadata.MetadataImage;
 import io.tierlog.objectstore.ObjectStore;
 import io.tierlog.objectstore.s3.S3ObjectStore;
+import java.util.TreeMap;
 import java.util.UUID;
 import java.util.function.Predicate;
 
@@ -16,7 +18,7 @@ public final class BucketSnapshots {
         waitForSnapshot(cluster, "has topic=" + topic, image -> image.getTopic(topic) != null);
     }
 
-    /** Waits until the newest snapshot satisfies {@code condition}. */
+    /** Waits until the image that a restore would load satisfies {@code condition}. */
     public static void waitForSnapshot(TestCluster cluster, String description, Predicate<MetadataImage> condition)
             throws Exception {
         try (ObjectStore store =
@@ -24,7 +26,7 @@ public final class BucketSnapshots {
             MetadataBucket bucket = new MetadataBucket(store);
             Conditions.waitUntil("the newest snapshot in the bucket " + description, () -> {
                 UUID clusterId = bucket.listClusterIds().get().getFirst();
-                return condition.test(bucket.loadNewestSnapshot(clusterId).get());
+                return condition.test(MetadataLoader.loadImage(store, clusterId, new TreeMap<>()));
             });
         }
     }

@@ -40,7 +40,7 @@ class DamagedObjectRestoreTest {
 
     /** Leaves each segment object as the only copy of its records. */
     private void writeHistoryWithoutTailObjects() throws Exception {
-        RecoveryData.refuseUploads(cluster, "/snapshot_|/tail/");
+        RecoveryData.refuseUploads(cluster, "/metadata/|/tail/");
         clients.produceValues(PARTITION, values);
         evictHistoryAndEraseControllers();
     }
@@ -110,14 +110,14 @@ class DamagedObjectRestoreTest {
 
     @Test
     void recoversAnUnreadableSegmentFromTailObjects() throws Exception {
-        RecoveryData.refuseUploads(cluster, "/snapshot_|/data/");
+        RecoveryData.refuseUploads(cluster, "/metadata/|/data/");
         clients.produceValues(PARTITION, values);
         Conditions.waitUntil(
                 "tail objects have every record",
                 () -> !cluster.listObjects("tail/").isEmpty()
                         && clients.fetchStatus().brokers().stream()
                                 .allMatch(broker -> broker.usage().tiering().recoveryPointMs() == 0));
-        RecoveryData.refuseUploads(cluster, "/snapshot_");
+        RecoveryData.refuseUploads(cluster, "/metadata/");
         evictHistoryAndEraseControllers();
 
         recoverWithoutBrokerDisksAndSegment(4);

@@ -47,7 +47,7 @@ final class RecoveryData {
     static void stopSnapshotsAfterTopic(TestCluster cluster, String topic) throws Exception {
         BucketSnapshots.waitForTopic(cluster, topic);
         cluster.getClients().flushTopic(topic);
-        refuseUploads(cluster, "/snapshot_");
+        refuseUploads(cluster, "/metadata/");
     }
 
     /** Replaces the store's faults with one that fails each PUT whose URI contains {@code uriPattern}. */

@@ -1,0 +1,119 @@
+package io.tierlog.controller.restore;
+
+import io.netty.buffer.ByteBufUtil;
+import io.tierlog.common.format.CorruptDataException;
+import io.tierlog.controller.bucket.MetadataBucket;
+import io.tierlog.controller.bucket.StoreReader;
+import io.tierlog.metadata.MetadataImage;
+import io.tierlog.objectformat.IncrementId;
+import io.tierlog.objectformat.IncrementListing;
+import io.tierlog.objectformat.MetadataIncrement;
+import io.tierlog.objectformat.SnapshotId;
+import io.tierlog.objectstore.ObjectStore;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Loads the latest image that a bucket's snapshots and increments yield. Blocking; each call is repeated a few times. */
+public final class MetadataLoader {
+    private static final int CONCURRENT_READ_COUNT = 32;
+
+    private final ObjectStore store;
+    private final MetadataBucket bucket;
+    private final Map<String, String> damageByKey;
+
+    private MetadataLoader(ObjectStore store, Map<String, String> damageByKey) {
+        this.store = store;
+        this.bucket = new MetadataBucket(store);
+        this.damageByKey = damageByKey;
+    }
+
+    /**
+     * Returns an image with every change that anything has relied on, and adds the damaged objects that it has passed over to {@code
+     * damageByKey}.
+     */
+    public static MetadataImage loadImage(ObjectStore store, UUID clusterId, Map<String, String> damageByKey)
+            throws IOException, InterruptedException {
+        MetadataLoader loader = new MetadataLoader(store, damageByKey);
+        for (SnapshotId id : RetryingStore.retryCall(() -> loader.bucket.listCluster(clusterId))
+                .listUsableSnapshots()) {
+            MetadataImage snapshot;
+            try {
+                snapshot = RetryingStore.retryCall(() -> loader.bucket.loadSnapshot(id));
+            } catch (CorruptDataException e) {
+                damageByKey.put(id.formatKey(), String.valueOf(e.getMessage()));
+                continue;
+            }
+            return loader.applyIncrements(snapshot);
+        }
+        throw new IOException(
+                damageByKey.isEmpty()
+                        ? "The bucket holds no metadata snapshot of clusterId=" + clusterId
+                        : "The newest metadata snapshots are damaged: %s. Put the originals back, or delete them and the objects under %s to use an older snapshot, which may refer to deleted objects"
+                                .formatted(damageByKey, IncrementId.formatPrefix(clusterId)));
+    }
+
+    private MetadataImage applyIncrements(MetadataImage snapshot) throws IOException, InterruptedException {
+        IncrementListing listing = RetryingStore.retryCall(
+                () -> bucket.listIncrements(snapshot.clusterId(), SnapshotId.fromImage(snapshot)));
+        IncrementListing readable = listing;
+        MetadataImage image = snapshot;
+        while (true) {
+            List<IncrementId> window = readable
+                    .findChain(image.generation(), image.position().index())
+                    .stream()
+                    .limit(CONCURRENT_READ_COUNT)
+                    .toList();
+            if (window.isEmpty()) {
+                break;
+            }
+            List<CompletableFuture<MetadataIncrement>> reads = window.stream()
+                    .map(id -> readCopy(listing.listKeys(id).getFirst()))
+                    .toList();
+            for (int index = 0; index < window.size(); index++) {
+                IncrementId id = window.get(index);
+                MetadataIncrement increment = awaitIncrement(reads.get(index), listing.listKeys(id));
+                if (increment == null) {
+                    readable = readable.filterIncrements(other -> !other.equals(id));
+                    break;
+                }
+                image = increment.applyEntries(image);
+            }
+        }
+        if (listing.hasPublishedEntriesAfter(
+                image.generation(), image.position().index())) {
+            throw new IOException(
+                    "Both copies of the metadata increment after index=%d are missing or damaged (damaged objects: %s). Put the originals back, or delete the later objects under %s to use the metadata up to that index, which may refer to deleted objects"
+                            .formatted(
+                                    image.position().index(),
+                                    damageByKey,
+                                    IncrementId.formatPrefix(image.clusterId())));
+        }
+        return image;
+    }
+
+    /** Returns the result of {@code firstRead} or else the first intact one of {@code keys}, or null if all are damaged. */
+    private @Nullable MetadataIncrement awaitIncrement(
+            CompletableFuture<MetadataIncrement> firstRead, List<String> keys)
+            throws IOException, InterruptedException {
+        if (firstRead.handle((_, error) -> error == null).join()) {
+            return firstRead.resultNow();
+        }
+        for (String key : keys) {
+            try {
+                return RetryingStore.retryCall(() -> readCopy(key));
+            } catch (CorruptDataException e) {
+                damageByKey.put(key, String.valueOf(e.getMessage()));
+            }
+        }
+        return null;
+    }
+
+    private CompletableFuture<MetadataIncrement> readCopy(String key) {
+        return new StoreReader(store)
+                .readObject(key, response -> MetadataIncrement.decodeObject(ByteBufUtil.getBytes(response), key));
+    }
+}
