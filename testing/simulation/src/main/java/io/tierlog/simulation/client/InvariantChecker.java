@@ -230,9 +230,8 @@ public final class InvariantChecker {
                 continue;
             }
             Partition previous = observation.partition;
-            if (previous == null && observation.commits.getEndOffset() == 0) {
-                // A partition that is added after a restore starts above a gap, which its replicas may have passed
-                // already.
+            if (previous == null && observation.commits.getEndOffset() == observation.commits.getFirstOffset()) {
+                // A partition that is added after a restore starts above a gap, which its replicas may have passed.
                 recordGaps(observation, partition.remoteLog());
             }
             checkReplicas(observation, partition);
