@@ -3,6 +3,10 @@
 Each file records one design decision or measurement: the problem, every option with its numbers, and what failed. It describes the code of its time;
 [Architecture](../docs/architecture.md) describes the current one. [`bugs/`](bugs) has one file for each bug, with its cause, fix and test.
 
+## Moving from Kafka
+
+- [links](links.md): Leaders copy the source's batches with their offsets, and store no position in either direction.
+
 ## Writes and local storage
 
 - [reads-above-the-stored-end](reads-above-the-stored-end.md): `read_uncommitted` does not wait for the bucket, and a crash of all replicas skips a margin of offsets.

@@ -156,7 +156,8 @@ final class Exporter {
                             && state.activeProducers().stream()
                                     .anyMatch(producer -> producer.producerId()
                                                     == LinkHost.getLink(export.getTopic())
-                                                            .reverseProducerId()
+                                                            .getReversal()
+                                                            .producerId()
                                             && producer.lastSequence() == convertToSequence(count - 1)));
             export.setProblem(
                     isProven
@@ -264,7 +265,7 @@ final class Exporter {
                 ByteBuffer.allocate(RecordBatches.HEADER_BYTES),
                 Compression.lz4().build(),
                 0,
-                LinkHost.getLink(topic).reverseProducerId(),
+                LinkHost.getLink(topic).getReversal().producerId(),
                 (short) 0,
                 convertToSequence(precedingCount),
                 false);

@@ -32,10 +32,7 @@ final class PartitionExport {
         this.topic = topic;
         this.index = index;
         checkpoints.add(new Checkpoint(
-                Math.max(
-                        getPromotionOffset(),
-                        topic.partitions().get(index).remoteLog().logStartOffset()),
-                0));
+                LinkHost.getLink(topic).getReversal().startOffsets().get(index), 0));
     }
 
     Topic getTopic() {

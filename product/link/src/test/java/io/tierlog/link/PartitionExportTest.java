@@ -17,6 +17,8 @@ import org.junit.jupiter.api.Test;
 
 class PartitionExportTest {
     private static final long PROMOTION_OFFSET = 100;
+    /** The records between these offsets were deleted before the reversal, and have been undeleted since. */
+    private static final long START_OFFSET = 120;
 
     @Test
     void translatesEveryOffsetAfterItsCheckpointsWereThinned() {
@@ -27,7 +29,7 @@ class PartitionExportTest {
                 new TreeMap<>(),
                 new TreeMap<>(),
                 List.of(PROMOTION_OFFSET),
-                1);
+                new TopicLink.Reversal(1, List.of(START_OFFSET)));
         Topic topic = new Topic(
                 new UUID(1, 1),
                 "events",
@@ -41,9 +43,10 @@ class PartitionExportTest {
                 0,
                 link);
         PartitionExport export = new PartitionExport(topic, 0);
+        assertThat(export.getPosition().offset()).isEqualTo(START_OFFSET);
         Random random = new Random(1);
         BitSet committedOffsets = new BitSet();
-        int endOffset = (int) PROMOTION_OFFSET;
+        int endOffset = (int) START_OFFSET;
         for (int pollIndex = 0; pollIndex < 2000; pollIndex++) {
             int recordCount = random.nextInt(5);
             committedOffsets.set(endOffset, endOffset + recordCount);

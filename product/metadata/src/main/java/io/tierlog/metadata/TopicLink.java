@@ -3,9 +3,11 @@ package io.tierlog.metadata;
 import io.tierlog.common.format.Feature;
 import io.tierlog.common.format.RequiresFeature;
 import java.util.List;
+import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The relation of a topic to the topic of the same name in the source of a {@link Link}.
@@ -14,7 +16,7 @@ import java.util.UUID;
  * @param sourceSettings the settings that were copied last; only their changes are applied, so a local change stays
  * @param stopReasons by partition index: why the copy has ended for good
  * @param promotionOffsets each partition's end offset at the promotion; empty before it
- * @param reverseProducerId the id under which records are written to the source, from {@link State#REVERSING} on
+ * @param reversal null before {@link State#REVERSING}
  */
 @RequiresFeature(Feature.LINKS)
 public record TopicLink(
@@ -24,7 +26,7 @@ public record TopicLink(
         SortedMap<String, String> sourceSettings,
         SortedMap<Integer, String> stopReasons,
         List<Long> promotionOffsets,
-        long reverseProducerId) {
+        @Nullable Reversal reversal) {
 
     /** A topic passes through these states in order. */
     public enum State {
@@ -49,6 +51,19 @@ public record TopicLink(
         }
     }
 
+    /**
+     * What a broker needs to resume the copy to the source, which it does by counting records.
+     *
+     * @param producerId the id under which the records are written there
+     * @param startOffsets where each partition's count begins. An undelete may lower the log start offset later
+     */
+    @RequiresFeature(Feature.LINKS)
+    public record Reversal(long producerId, List<Long> startOffsets) {}
+
+    public Reversal getReversal() {
+        return Objects.requireNonNull(reversal);
+    }
+
     public boolean acceptsWrites() {
         return state == State.PROMOTED || state == State.REVERSING;
     }
@@ -64,7 +79,7 @@ public record TopicLink(
 
     /** Returns the offset from which the copy to the source needs every record, or {@link Long#MAX_VALUE}. */
     public long findHoldOffset(int partitionIndex) {
-        return isReversing() ? getPromotionOffset(partitionIndex) : Long.MAX_VALUE;
+        return isReversing() ? getReversal().startOffsets().get(partitionIndex) : Long.MAX_VALUE;
     }
 
     /** Returns whether every record of the partition below {@code endOffset} was copied from the source. */
@@ -73,18 +88,16 @@ public record TopicLink(
     }
 
     public TopicLink withSourceSettings(SortedMap<String, String> settings) {
-        return new TopicLink(
-                linkName, sourceTopicId, state, settings, stopReasons, promotionOffsets, reverseProducerId);
+        return new TopicLink(linkName, sourceTopicId, state, settings, stopReasons, promotionOffsets, reversal);
     }
 
-    public TopicLink withState(State newState, List<Long> offsets, long producerId) {
-        return new TopicLink(linkName, sourceTopicId, newState, sourceSettings, stopReasons, offsets, producerId);
+    public TopicLink withState(State newState, List<Long> offsets, @Nullable Reversal newReversal) {
+        return new TopicLink(linkName, sourceTopicId, newState, sourceSettings, stopReasons, offsets, newReversal);
     }
 
     TopicLink withStopReason(int partitionIndex, String reason) {
         SortedMap<Integer, String> reasons = new TreeMap<>(stopReasons);
         reasons.put(partitionIndex, reason);
-        return new TopicLink(
-                linkName, sourceTopicId, state, sourceSettings, reasons, promotionOffsets, reverseProducerId);
+        return new TopicLink(linkName, sourceTopicId, state, sourceSettings, reasons, promotionOffsets, reversal);
     }
 }

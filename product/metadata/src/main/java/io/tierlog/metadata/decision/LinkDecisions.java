@@ -16,6 +16,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import org.apache.kafka.common.protocol.Errors;
 
 /** Links, and the states of their topics. Every request is idempotent, and is checked as a whole before it adds a record. */
@@ -149,7 +150,7 @@ final class LinkDecisions {
             }
             promotedTopics.add(topic.name());
             records.add(new MetadataRecord.TopicLinkChanged(
-                    topic.topicId(), topicLink.withState(State.PROMOTED, end.endOffsets(), 0)));
+                    topic.topicId(), topicLink.withState(State.PROMOTED, end.endOffsets(), null)));
         }
         if (!records.isEmpty()) {
             records.forEach(entry::addRecord);
@@ -169,11 +170,22 @@ final class LinkDecisions {
                 throw createRefusal("Topic '%s' cannot change from %s to %s"
                         .formatted(topic.name(), link.state(), request.state()));
             }
-            long producerId = link.state() == State.PROMOTED ? request.producerId() : link.reverseProducerId();
+            TopicLink.Reversal reversal = link.state() == State.PROMOTED
+                    ? new TopicLink.Reversal(request.producerId(), listStartOffsets(topic, link))
+                    : link.reversal();
             records.add(new MetadataRecord.TopicLinkChanged(
-                    topicId, link.withState(request.state(), link.promotionOffsets(), producerId)));
+                    topicId, link.withState(request.state(), link.promotionOffsets(), reversal)));
         }
         records.forEach(entry::addRecord);
+    }
+
+    /** Returns each partition's first visible offset from its promotion on. */
+    private static List<Long> listStartOffsets(Topic topic, TopicLink link) {
+        return IntStream.range(0, topic.partitions().size())
+                .mapToObj(index -> Math.max(
+                        link.getPromotionOffset(index),
+                        topic.partitions().get(index).remoteLog().logStartOffset()))
+                .toList();
     }
 
     private void createTopic(ControllerRequest.ImportTopic request) {
@@ -198,7 +210,7 @@ final class LinkDecisions {
                         request.settings(),
                         new TreeMap<>(),
                         List.of(),
-                        0)));
+                        null)));
     }
 
     private void applySettingChanges(Topic topic, TopicLink link, SortedMap<String, String> settings) {

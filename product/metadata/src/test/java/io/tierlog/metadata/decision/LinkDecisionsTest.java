@@ -129,6 +129,17 @@ class LinkDecisionsTest {
     }
 
     @Test
+    void startsAReversalAboveTheDeletedRecords() {
+        PartitionId partitionId = startLink(false);
+        promoteTopic(5L);
+        commitSegment(partitionId, 0);
+        cluster.advanceLogStart(partitionId, 8, -1);
+        cluster.sendRequest(new ControllerRequest.ReverseTopics(
+                "move", List.of(partitionId.topicId()), TopicLink.State.REVERSING, 3));
+        assertThat(getTopic().link().reversal()).isEqualTo(new TopicLink.Reversal(3, List.of(8L)));
+    }
+
+    @Test
     void agesRecordsFromTheirImportByDefault() {
         assertThat(commitSegment(startLink(false), 300)).isEqualTo(cluster.image.clusterTimeMs());
     }

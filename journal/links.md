@@ -1,0 +1,71 @@
+# Links
+
+## Problem
+
+After MirrorMaker, a stored partition and offset names another record. In a trial, a group that belonged at 30,000 in three partitions got 27,529, 1 and 1,001, and a reversed mirror appended
+the whole history to Kafka again. Only the chosen options below were built; the others were rejected by reasoning, and have no numbers.
+
+## Where the copy runs
+
+| Option | Result |
+|---|---|
+| A process of its own, with a privileged Produce that names offsets | It needs its own placement, failover and credentials, and every byte crosses the network once more |
+| **Each partition's leader** | Placement, failover and fencing are those of the leadership. An append must start at the end of the log, so a repeated or late one changes nothing |
+
+The stock consumer hides markers, producer ids and batch boundaries, and would decompress everything. The link uses the stock client's `NetworkClient` and `Metadata`, which bring TLS, SASL and leader discovery,
+and copies batches. These classes are not public API, so a new client version can need changes. Topics, groups and end offsets use the stock admin client, for the link's own cluster too.
+
+## What a copied batch looks like
+
+- **Gaps** become empty batches, which the log already had for skips. Recording them in the metadata, like the gaps of a recovery, would add an entry for nearly every batch of a compacted topic.
+- **A log that starts above 0** uses `firstOffset`, which a re-created topic already had.
+- **Producer ids** get bit 62, which no allocation reaches. Raising `nextProducerId` above the source's instead would not help against the ids that are in use here already.
+- **Sequences** become -1, and such a batch does not enter the producer table. With its huge id it would have raised the bound below which every producer counts as having lost its state.
+- **An empty batch of a transaction**, which Kafka's cleaner leaves, becomes a plain one. Its marker may be empty too, and then has no outcome.
+
+## Detecting a truncation in the source
+
+| Option | Result |
+|---|---|
+| The source's leader epochs in the metadata | A write to the metadata before each new epoch's first append, and a restore from an older snapshot would report a truncation that never happened |
+| The epoch in a header field of the stored batch | Compaction here removes it |
+| **Compare the last record at each resumption, then send `lastFetchedEpoch`** | No stored state, so nothing can be stale. It is blind only if compaction or retention has removed that very record |
+
+## The way back
+
+| Option | Result |
+|---|---|
+| A transactional producer, with the position as a group offset | After a crash, `read_uncommitted` consumers, the Java default, see the aborted attempt too |
+| An idempotent producer with a new id after each failover | A delayed batch of the old id is appended again |
+| **One stored producer id, and the record count as the sequence** | The source's own sequence check refuses a repeated batch, and its end offset is the position |
+
+The count requires that the records stay, so a reversal acts as a hold. Group offsets are translated from at most 256 checkpoints per partition, and a scan from the nearest one.
+One broker copies all partitions back, and after a failover it reads them again from the start. Spreading that over the leaders is not done.
+
+## Group offsets
+
+The source's offset is written only when it has changed, so consumers may move before producers. Coordinators refuse the link's client id for a promoted topic; otherwise a paused broker could rewind a group later.
+
+## Measurements
+
+[Performance](../docs/performance.md#links) has the method. The machine's load average was near 100 on the last run, and the rates of three runs were 128, 137, 129; 86, 102, 128; and 71, 79, 119 MB/s.
+The third run added the pause between small fetches; the runs did not alternate, so its cost is unknown. The CPU time of the three brokers for 1 GB, in the best copy of the second run:
+
+| Threads | Seconds |
+|---|---|
+| Compression and writes of large batches | 6.2 |
+| Shards: appends and replication | 5.7 |
+| JIT compiler | 4.8 |
+| Virtual threads: store calls | 2.6 |
+| **The link's fetch and conversion** | **1.6** |
+| Tail objects and uploads | 1.2 |
+| Others, and threads that had ended | 4.0 |
+
+So the target of 100 MB/s per core is missed by a factor of 2.5 to 3.5, and no change in the link can reach it. It needs a cheaper write path, or an import that writes segment objects without replicas.
+That would need a second way to commit segments and their transaction footers, and was not tried.
+
+## Mistakes
+
+- The first version used one client id for both clusters, so a Tierlog source refused the group offsets of a reversal.
+- Imported transactions stayed open after `link delete` in a cluster that had never had a group, because no coordinator existed to abort them.
+- An independent tester (a model) found by reading that a reversal counted from the current log start offset, which an undelete lowers. After a failover it would have omitted records. The start offsets are now stored.
