@@ -96,6 +96,7 @@ Each file records one design decision or measurement: the problem, every option 
 ## Measurements and reviews
 
 - [write-path-tuning](write-path-tuning.md): Twelve small changes to the write path, of which none was adopted.
+- [write-path-check](write-path-check.md): An independent check of the write path, rolling upgrades and links.
 - [write-path-measurements](write-path-measurements.md): The write path of 0.3.0 against 0.2.0 and Kafka, with every run.
 - [measurements-0.2.0](measurements-0.2.0.md): The performance tables of 0.2.0, most of them without remote acknowledgements.
 - [full-size-0.2.0](full-size-0.2.0.md): Where the time goes on 45 brokers with the default settings.

@@ -1,0 +1,55 @@
+# An independent check of the write path and of rolling upgrades
+
+An independent tester (a model), who had written neither, read [reads above the stored end](reads-above-the-stored-end.md), the [pipelined stream](pipelined-tail-stream.md), [pacing and coalesced commits](reply-pacing.md),
+[feature levels](feature-levels.md) and links for ways to break a promise, and tried the likeliest. All runs had 3 to 9 CPUs of a 32-core machine that other tests oversubscribed, so their times are no latency figures.
+
+## What was tried
+
+| Promise | Combined with | Result |
+|---|---|---|
+| No listed offset is used again | DeleteRecords beyond the margin, old disks and a restore | [Broken, and fixed](bugs/deletion-passes-the-margin.md) |
+| No offset has two records | A promotion that a restore undoes | [Broken, and fixed](bugs/restore-undoes-promotion.md) |
+| The previous release refuses a finalized directory | A leader that removes itself | [Broken, and fixed](bugs/identity-loses-its-level.md) |
+| Consumers continue after a record that they have read is lost | Group members of Java 4.4 and 3.9, confluent-kafka, kcat, KafkaJS, kafka-python and Sarama | Holds; now `LostReadTest` |
+| Clients, Streams and Flink pass a skip | `OffsetSkipTest` | Holds |
+| A graceful stop skips nothing | Topics that are empty, re-created, deleted or purged; an earlier skip or gap; a second stop; an ISR of one | Holds in 15 simulated cases |
+| A link keeps every offset | Holes of 2^25 and 2^33 offsets, a crash, the loss of every disk | Holds; now `LinkFaultsTest` |
+| One slow PUT delays few records | 1% and 5% of the store's calls delayed by 1 s, at 2,000 records/s | 0.0% of the acknowledgements took over 200 ms. After a 30 s outage, latency was normal in 3 s |
+| Commits do not starve heartbeats | librdkafka, a commit for each record, a 100 ms store, brokers of 1 GiB, 150 s | Holds at 1,000 commits/s, of which the slowest took 207 ms. **Not at 10,000:** 7,547 completed per second, and the queue had reached 37 s of the session's 45. It is the known issue `commit-backlog` |
+
+## Suspicions that were no bugs of Tierlog
+
+- **"Cannot set a new position"** from a KIP-848 consumer. Its `poll` does not wait for the event in which the background thread validates positions after a leader change. A test forces that order, and the recorder now seeks back after the exception.
+  **Wrong guess:** a killed leader alone does not cause it, because the client validates nothing without a leader.
+- **Fenced transactional producers in a roll.** A repeated roll had five. Each had had no commit for 5.2 to 8.9 s, and its coordinator logged the abort at the timeout of 5 s. The load average was 115.
+- **Simulator failures with topics that begin at 2^24** were errors of its [checks](name-reuse.md).
+
+## Checks that had become loose
+
+None of the stricter checks has found a bug.
+
+| Check | It accepted | Now |
+|---|---|---|
+| `CommitCheck` | Any older commit, if disks were lost after the newer one was sent | Only if they were lost after it was fetched, and before a later commit of the group was acknowledged. OffsetFetch may still return a commit that the bucket lacks, as the manual says |
+| The simulator's skips | One after any election | Only up to a target that an election among restarted replicas has set |
+| `RecordingClients` | Any jump below the last target | A jump to that target, or one of nearly a whole margin |
+| `SurvivingCopies` | The loss of every object above an absent key | Sections there that continue their partition must be recovered |
+| `HistoryRecorder.waitForNewRead` | A timeout, silently | It fails |
+
+## Histories
+
+Default settings, four brokers, two readers, 3,000 records/s, and `history.slowPuts`. The first had three rounds of 14 faults: erased and rolled-back disks, alone and all at once, restores, store outages, kills, pauses and moves.
+It ran before the fixes and the stricter checks above.
+
+| | First |
+|---|---|
+| Load | 1,351 s |
+| Records acknowledged with `acks=all` | 3,353,034 |
+| Acknowledged offset commits; committed transactions | 29,989; 542 |
+| Skips; gaps | 201; 241 |
+| Records lost in skips, all unacknowledged with `acks=all` and never returned by `read_committed` | 26,036 |
+| Lost acknowledged records or commits, offsets with two records, lost `read_committed` records | 0 |
+| Stalls above 90 s | 31, all of consumer groups; the longest 125 s |
+
+**The first history therefore failed its check of progress.** The stall that was examined spanned four outages of all brokers in two minutes. A member had ended during one, and each new coordinator started its session timeout again.
+That is the known issue `group-stall`, whose cause had been unknown.
