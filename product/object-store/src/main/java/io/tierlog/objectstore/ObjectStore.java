@@ -32,12 +32,23 @@ public interface ObjectStore extends AutoCloseable {
 
     CompletableFuture<Void> putObject(String key, ByteBuffer content);
 
+    /** Like {@link #putObject(String, ByteBuffer)}. A store without a network ignores {@code pacer}. */
+    default CompletableFuture<Void> putObject(String key, ByteBuffer content, UploadPacer pacer) {
+        return putObject(key, content);
+    }
+
     /** Writes the object unless {@code key} exists. A retry of one's own successful write also returns false. */
     CompletableFuture<Boolean> putObjectIfAbsent(String key, ByteBuffer content);
 
     CompletableFuture<MultipartUpload> createMultipartUpload(String key);
 
     CompletableFuture<UploadedPart> uploadPart(MultipartUpload upload, int partNumber, ByteBuffer content);
+
+    /** Like {@link #uploadPart(MultipartUpload, int, ByteBuffer)}. A store without a network ignores {@code pacer}. */
+    default CompletableFuture<UploadedPart> uploadPart(
+            MultipartUpload upload, int partNumber, ByteBuffer content, UploadPacer pacer) {
+        return uploadPart(upload, partNumber, content);
+    }
 
     /** Completes the upload. It also succeeds if an earlier call completed it and the response was lost. */
     CompletableFuture<Void> completeMultipartUpload(MultipartUpload upload, List<UploadedPart> parts);

@@ -154,7 +154,11 @@ final class KafkaServer {
                 metadata,
                 table,
                 createOperatorHandler(metadata, logService),
-                new BatchAppender(logService::appendBatch, config.shardCount(), environment.fatalErrorHandler()),
+                new BatchAppender(
+                        logService::appendBatch,
+                        config.shardCount(),
+                        broker.getTiering().getUploadGate(),
+                        environment.fatalErrorHandler()),
                 queues);
         RequestProcessor redirection = new ClientRedirection(
                 dispatcher,

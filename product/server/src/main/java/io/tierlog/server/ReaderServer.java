@@ -84,7 +84,7 @@ final class ReaderServer {
                 metadata,
                 createApiTable(metadata, shard),
                 (_, _, request) -> handleOperatorRequest(clusterMetadata, request),
-                new BatchAppender(refuseBatch, 1, environment.fatalErrorHandler()),
+                new BatchAppender(refuseBatch, 1, /* uploadGate= */ null, environment.fatalErrorHandler()),
                 queues);
         return new KafkaListener.Shard(loop, new ClientRedirection(dispatcher, (_, _) -> !shard.hasLease(), loop));
     }

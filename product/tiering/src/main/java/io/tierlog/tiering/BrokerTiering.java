@@ -14,6 +14,7 @@ import io.tierlog.tiering.health.RetryPolicy;
 import io.tierlog.tiering.health.StoreHealth;
 import io.tierlog.tiering.pressure.DiskMonitor;
 import io.tierlog.tiering.read.ColdReads;
+import io.tierlog.tiering.schedule.UploadGate;
 import io.tierlog.tiering.scrub.Scrubber;
 import io.tierlog.tiering.segment.EarlyCloseBudget;
 import io.tierlog.tiering.tail.TailReplayer;
@@ -34,6 +35,7 @@ public final class BrokerTiering {
     private final ColdReads coldReads;
     private final HistoryVerifier verifier;
     private final Scrubber scrubber;
+    private final UploadGate uploadGate;
     private final TailUploader tailUploader;
     private final TailReplayer tailReplayer;
     private final RetainedCopies retainedCopies;
@@ -66,7 +68,9 @@ public final class BrokerTiering {
                 codec,
                 config.coldReads().indexCacheBytes() / 2,
                 hasUploadPriority);
-        UploadClient uploadClient = new UploadClient(store, health, controller, retryPolicy, environment::generateId);
+        this.uploadGate = new UploadGate(environment.clock(), environment.metrics(), diskMonitor::getPressure);
+        UploadClient uploadClient =
+                new UploadClient(store, health, uploadGate, controller, retryPolicy, environment::generateId);
         this.coldReads = new ColdReads(
                 environment, config.coldReads(), config.chunkBytes(), store, health, codec, loop, hasUploadPriority);
         this.scrubber = new Scrubber(
@@ -85,6 +89,7 @@ public final class BrokerTiering {
                 store,
                 health,
                 controller,
+                uploadGate,
                 codec,
                 config.chunkBytes(),
                 config.uploads().getTailObjectBytes(),
@@ -128,6 +133,10 @@ public final class BrokerTiering {
         coldReads.addShardLoop(loop);
         diskMonitor.addShard(() -> loop.execute(shard::evaluateAllReplicas));
         return shard;
+    }
+
+    public UploadGate getUploadGate() {
+        return uploadGate;
     }
 
     public TailUploader getTailUploader() {

@@ -216,7 +216,7 @@ final class S3CallExecutor implements AutoCloseable {
         Reason reason = classifyFailure(failure);
         String message = "%s failed (bucket=%s, key=%s, reason=%s): %s"
                 .formatted(operation, config.store().bucket(), key, reason, describeFailure(failure));
-        errorCount.increment();
+        errorCount.add(reason == Reason.NOT_SENT ? 0 : 1);
         if (reason == Reason.THROTTLED) {
             throttledCount.increment();
         } else if (reason == Reason.TIMED_OUT) {

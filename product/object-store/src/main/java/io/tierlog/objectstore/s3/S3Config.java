@@ -1,6 +1,7 @@
 package io.tierlog.objectstore.s3;
 
 import io.tierlog.common.config.NodeConfig;
+import io.tierlog.objectstore.UploadPacer;
 import java.net.URI;
 import java.time.Duration;
 import java.util.Map;
@@ -27,7 +28,7 @@ public record S3Config(
     public static final String DEFAULT_ENDPOINT_REGION = "us-east-1";
 
     /** Far below the rate of a healthy connection, so that transfers on a congested link still complete. */
-    static final long MIN_BYTES_PER_SECOND = 256 << 10;
+    static final long MIN_BYTES_PER_SECOND = UploadPacer.MIN_BYTES_PER_SECOND;
 
     public S3Config(NodeConfig.Store store, AwsCredentialsProvider credentialsProvider) {
         this(store, credentialsProvider, DEFAULT_BASE_TIMEOUT, DEFAULT_MAX_CONNECTIONS);

@@ -1,12 +1,11 @@
 package io.tierlog.objectstore.s3;
 
-import io.netty.buffer.ByteBufInputStream;
-import io.netty.buffer.Unpooled;
 import io.tierlog.common.Metrics;
 import io.tierlog.common.config.NodeConfig;
 import io.tierlog.common.format.Checksums;
 import io.tierlog.objectstore.ObjectStore;
 import io.tierlog.objectstore.ObjectStoreException;
+import io.tierlog.objectstore.UploadPacer;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
@@ -77,12 +76,17 @@ public final class S3ObjectStore implements ObjectStore {
 
     @Override
     public CompletableFuture<Void> putObject(String key, ByteBuffer content) {
-        return writeObject(key, content.slice(), null).thenAccept(_ -> {});
+        return putObject(key, content, UploadPacer.NONE);
+    }
+
+    @Override
+    public CompletableFuture<Void> putObject(String key, ByteBuffer content, UploadPacer pacer) {
+        return writeObject(key, content.slice(), null, pacer).thenAccept(_ -> {});
     }
 
     @Override
     public CompletableFuture<Boolean> putObjectIfAbsent(String key, ByteBuffer content) {
-        return writeObject(key, content.slice(), "*");
+        return writeObject(key, content.slice(), "*", UploadPacer.NONE);
     }
 
     @Override
@@ -102,6 +106,12 @@ public final class S3ObjectStore implements ObjectStore {
 
     @Override
     public CompletableFuture<UploadedPart> uploadPart(MultipartUpload upload, int partNumber, ByteBuffer content) {
+        return uploadPart(upload, partNumber, content, UploadPacer.NONE);
+    }
+
+    @Override
+    public CompletableFuture<UploadedPart> uploadPart(
+            MultipartUpload upload, int partNumber, ByteBuffer content, UploadPacer pacer) {
         ByteBuffer body = content.slice();
         return executor.submitUpload("UploadPart", upload.key(), body.remaining(), (client, timeout) -> {
             int checksum = Checksums.computeCrc32c(body.duplicate());
@@ -112,7 +122,7 @@ public final class S3ObjectStore implements ObjectStore {
                                     .partNumber(partNumber)
                                     .checksumCRC32C(encodeChecksum(checksum))
                                     .overrideConfiguration(timeout),
-                            createRequestBody(body))
+                            createRequestBody(body, pacer))
                     .eTag();
             uploadedBytes.add(body.remaining());
             return new UploadedPart(partNumber, requireField(entityTag, "ETag"), checksum);
@@ -342,7 +352,8 @@ public final class S3ObjectStore implements ObjectStore {
     }
 
     /** Returns false if the precondition {@code ifNoneMatch} failed. A 409 is a failure: no concurrent write has completed yet. */
-    private CompletableFuture<Boolean> writeObject(String key, ByteBuffer body, @Nullable String ifNoneMatch) {
+    private CompletableFuture<Boolean> writeObject(
+            String key, ByteBuffer body, @Nullable String ifNoneMatch, UploadPacer pacer) {
         S3CallExecutor.Call<Boolean> call = (client, timeout) -> {
             // After a 412, MinIO closes the connection without a Connection: close header, which would fail a later
             // call. Only probes, claims and seals expect a 412; tail objects are larger and keep their connection.
@@ -357,7 +368,7 @@ public final class S3ObjectStore implements ObjectStore {
                                 .serverSideEncryption(config.store().encryption())
                                 .checksumCRC32C(encodeChecksum(Checksums.computeCrc32c(body.duplicate())))
                                 .overrideConfiguration(override),
-                        createRequestBody(body));
+                        createRequestBody(body, pacer));
                 // The SDK reads no error from the body of a PUT response with status 200.
                 requireField(response.eTag(), "ETag");
             } catch (S3Exception failure) {
@@ -400,11 +411,9 @@ public final class S3ObjectStore implements ObjectStore {
     }
 
     /** Streams from {@code body}; the SDK's own factory for buffers would copy all of it to the heap first. */
-    private static RequestBody createRequestBody(ByteBuffer body) {
+    private static RequestBody createRequestBody(ByteBuffer body, UploadPacer pacer) {
         return RequestBody.fromContentProvider(
-                () -> new ByteBufInputStream(Unpooled.wrappedBuffer(body)),
-                body.remaining(),
-                "application/octet-stream");
+                () -> new PacedInputStream(body, pacer), body.remaining(), "application/octet-stream");
     }
 
     private static String encodeChecksum(int checksum) {

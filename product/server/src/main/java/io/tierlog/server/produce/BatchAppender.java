@@ -6,6 +6,8 @@ import io.tierlog.broker.write.AppendCallback;
 import io.tierlog.common.LogPosition;
 import io.tierlog.common.PartitionId;
 import io.tierlog.coordinator.participant.TransactionalWrite;
+import io.tierlog.tiering.schedule.FairAdmission;
+import io.tierlog.tiering.schedule.UploadGate;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -26,12 +28,21 @@ public final class BatchAppender {
 
     private final Target target;
     private final int shardCount;
+    private final @Nullable UploadGate uploadGate;
     private final Consumer<Throwable> fatalErrorHandler;
 
-    public BatchAppender(Target target, int shardCount, Consumer<Throwable> fatalErrorHandler) {
+    /** {@code uploadGate} is null on a node that uploads nothing. */
+    public BatchAppender(
+            Target target, int shardCount, @Nullable UploadGate uploadGate, Consumer<Throwable> fatalErrorHandler) {
         this.target = target;
         this.shardCount = shardCount;
+        this.uploadGate = uploadGate;
         this.fatalErrorHandler = fatalErrorHandler;
+    }
+
+    /** Returns the result of {@link UploadGate#requestAdmission}. */
+    FairAdmission.@Nullable Ticket requestAdmission(Object clientKey, int sizeBytes) {
+        return uploadGate == null ? null : uploadGate.requestAdmission(clientKey, sizeBytes);
     }
 
     int getShardIndex(PartitionId partitionId) {

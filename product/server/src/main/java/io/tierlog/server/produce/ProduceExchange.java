@@ -3,6 +3,7 @@ package io.tierlog.server.produce;
 import io.netty.buffer.ByteBuf;
 import io.tierlog.common.PartitionId;
 import io.tierlog.common.RequestException;
+import io.tierlog.common.io.Timer;
 import io.tierlog.coordinator.participant.TransactionalWrite;
 import io.tierlog.metadata.MetadataImage;
 import io.tierlog.metadata.access.AccessControl;
@@ -13,6 +14,7 @@ import io.tierlog.server.network.ClientConnection;
 import io.tierlog.server.network.Exchange;
 import io.tierlog.server.network.ResponseWriter;
 import io.tierlog.server.session.ClientQuotas;
+import io.tierlog.tiering.schedule.FairAdmission;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -40,6 +42,9 @@ public final class ProduceExchange extends Exchange {
     /** The next slice starts after this time even if an append still waits for its replicas. */
     private static final Duration MAX_SLICE_WAIT = Duration.ofMillis(100);
 
+    /** A request waits for admission for this part of its timeout at most, since four others may be queued behind it. */
+    private static final int ADMISSION_TIMEOUT_DIVISOR = 8;
+
     private final ShardMetadata metadata;
     private final BatchAppender appender;
     private final ClientQuotas quotas;
@@ -56,6 +61,11 @@ public final class ProduceExchange extends Exchange {
     private @Nullable CompletableFuture<Boolean> sliceCompletion;
 
     private @Nullable TransactionalWrite transaction;
+
+    /** Set if the request waits for the bucket while the store takes less than is offered. */
+    private FairAdmission.@Nullable Ticket ticket;
+
+    private boolean wasDelayed;
     private int unstartedCount;
     private int sliceBatchCount;
     private int sliceBytes;
@@ -101,6 +111,11 @@ public final class ProduceExchange extends Exchange {
         // The extra count keeps the request incomplete while appends finish within their calls.
         pendingCount = appends.size() + 1;
         if (resolvePartitions()) {
+            ticket = requestAdmission();
+            if (ticket != null && !ticket.getAdmission().isDone()) {
+                awaitAdmission(ticket);
+                return;
+            }
             if (isPaceable()) {
                 enablePacing(summarizeBatches());
             }
@@ -123,7 +138,9 @@ public final class ProduceExchange extends Exchange {
                     writer,
                     header,
                     appends,
-                    Math.max(throttleTimeMs, quotaThrottleTimeMs),
+                    Math.max(
+                            Math.max(throttleTimeMs, quotaThrottleTimeMs),
+                            ticket == null ? 0 : ticket.computeThrottleMs()),
                     metadata.getImage(),
                     getConnection().isExternal());
         } else if (appends.stream().anyMatch(append -> append.getFailure() != null)) {
@@ -151,6 +168,9 @@ public final class ProduceExchange extends Exchange {
     void finishAppend(int appendThrottleTimeMs) {
         throttleTimeMs = Math.max(throttleTimeMs, appendThrottleTimeMs);
         if (--pendingCount == 0) {
+            if (ticket != null) {
+                ticket.finishRequest();
+            }
             markComplete();
         } else if (sliceCompletion != null && pendingCount == unstartedCount) {
             sliceCompletion.complete(true);
@@ -168,6 +188,26 @@ public final class ProduceExchange extends Exchange {
             }
         }
         return !appends.isEmpty();
+    }
+
+    private FairAdmission.@Nullable Ticket requestAdmission() {
+        int sizeBytes = 0;
+        for (PartitionAppend append : appends) {
+            sizeBytes += append.isRemoteAckEnabled() ? append.getRecordsBytes() : 0;
+        }
+        return header.acks() == ACKS_ALL && sizeBytes > 0
+                ? appender.requestAdmission(getConnection(), sizeBytes)
+                : null;
+    }
+
+    private void awaitAdmission(FairAdmission.Ticket waiting) {
+        wasDelayed = true;
+        Timer timeout = metadata.getEventLoop()
+                .schedule(
+                        Duration.ofMillis(Math.max(0, header.timeoutMs()) / ADMISSION_TIMEOUT_DIVISOR),
+                        waiting::forceAdmission);
+        metadata.getEventLoop().handleCompletion(waiting.getAdmission(), _ -> timeout.cancel(), _ -> {});
+        continueAfter(waiting.getAdmission(), 0);
     }
 
     private BatchSummary summarizeBatches() {
@@ -264,6 +304,10 @@ public final class ProduceExchange extends Exchange {
         PartitionId partitionId = append.getPartitionId();
         try {
             validateRequest(append);
+            if (wasDelayed && getConnection().isClosed()) {
+                // Its client may have sent it again, and later batches too.
+                throw new RequestException(Errors.REQUEST_TIMED_OUT, "The connection closed before the admission");
+            }
             partitionId = partitionId != null ? partitionId : append.resolvePartition(metadata.getImage(), permissions);
         } catch (RequestException e) {
             append.onFailed(e);

@@ -9,6 +9,7 @@ import io.tierlog.objectstore.ObjectStore.MultipartUpload;
 import io.tierlog.objectstore.ObjectStore.ObjectPage;
 import io.tierlog.objectstore.ObjectStore.UploadedPart;
 import io.tierlog.objectstore.ObjectStoreException;
+import io.tierlog.objectstore.UploadPacer;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.OptionalLong;
@@ -47,7 +48,12 @@ public final class IdentifiedBucket implements ObjectStore {
 
     @Override
     public CompletableFuture<Void> putObject(String key, ByteBuffer content) {
-        return checkMarker().thenCompose(_ -> store.putObject(key, content));
+        return putObject(key, content, UploadPacer.NONE);
+    }
+
+    @Override
+    public CompletableFuture<Void> putObject(String key, ByteBuffer content, UploadPacer pacer) {
+        return checkMarker().thenCompose(_ -> store.putObject(key, content, pacer));
     }
 
     @Override
@@ -68,6 +74,12 @@ public final class IdentifiedBucket implements ObjectStore {
     @Override
     public CompletableFuture<UploadedPart> uploadPart(MultipartUpload upload, int partNumber, ByteBuffer content) {
         return store.uploadPart(upload, partNumber, content);
+    }
+
+    @Override
+    public CompletableFuture<UploadedPart> uploadPart(
+            MultipartUpload upload, int partNumber, ByteBuffer content, UploadPacer pacer) {
+        return store.uploadPart(upload, partNumber, content, pacer);
     }
 
     @Override

@@ -133,6 +133,10 @@ public final class StoreHealth {
             return CompletableFuture.failedFuture(rejection);
         }
         return call.get().whenComplete((_, error) -> {
+            if (error != null && ObjectStoreException.hasReason(error, ObjectStoreException.Reason.NOT_SENT)) {
+                // The broker itself has abandoned the call.
+                return;
+            }
             if (error == null || indicatesDamage(error)) {
                 breaker.recordSuccess();
             } else {

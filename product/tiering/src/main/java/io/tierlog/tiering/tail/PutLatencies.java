@@ -34,12 +34,7 @@ final class PutLatencies {
         queueNanos = Math.max(0, recentMinNanos - baseNanos);
     }
 
-    /** Returns the duration of a fast PUT that waits for no other. It requires one sample. */
-    long getBaseNanos() {
-        return baseNanos;
-    }
-
-    /** Returns the delay beyond {@link #getBaseNanos} that all recent PUTs have in common. It grows if they wait for bandwidth. */
+    /** Returns the delay beyond a fast PUT's that all recent PUTs have in common. It grows if they wait for bandwidth. */
     long getQueueNanos() {
         return queueNanos;
     }

@@ -2,6 +2,7 @@ package io.tierlog.tiering.tail;
 
 import io.tierlog.common.Backoff;
 import io.tierlog.objectformat.TailPosition;
+import io.tierlog.tiering.schedule.UploadScheduler;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -31,6 +32,7 @@ final class PutWindow {
         private final int sizeBytes;
         private final long blockBytes;
         private final boolean isRepeatable;
+        private final boolean isAwaited;
         private final long startNanos;
         private final Backoff backoff;
         private long nextAttemptNanos;
@@ -44,6 +46,7 @@ final class PutWindow {
             this.position = object.position();
             this.blockBytes = object.blockBytes();
             this.isRepeatable = object.isRepeatable();
+            this.isAwaited = object.isAwaited();
             this.sizeBytes = sizeBytes;
             this.startNanos = startNanos;
             this.backoff = backoff;
@@ -68,20 +71,22 @@ final class PutWindow {
      *
      * @param blockBytes the size of its new blocks
      * @param isRepeatable whether later objects may repeat those blocks
+     * @param isAwaited whether an acknowledgement waits for it
      */
-    record NextObject(TailPosition position, long blockBytes, boolean isRepeatable) {}
+    record NextObject(TailPosition position, long blockBytes, boolean isRepeatable, boolean isAwaited) {}
 
     /** One PUT. It is a hedge if another attempt of {@code write} was running at its start, and alone if no attempt was. */
     record Attempt(Write write, long startNanos, boolean isHedge, boolean isAlone) {}
 
     private final UploadRate rate;
     private final PutLatencies latencies = new PutLatencies();
-    private final SpareBandwidth bandwidth = new SpareBandwidth();
+    private final UploadScheduler scheduler;
     private final long maxMemoryBytes;
     private final RandomGenerator random;
     private final List<Write> writes = new ArrayList<>();
     private long confirmedSequence;
     private long unconfirmedBytes;
+    private long lastStartNanos;
 
     /** The memory of the objects that are in the window or have a running attempt. */
     private long memoryBytes;
@@ -89,8 +94,9 @@ final class PutWindow {
     private int runningAttemptCount;
     private int consecutiveFailureCount;
 
-    PutWindow(UploadRate rate, long maxMemoryBytes, RandomGenerator random) {
+    PutWindow(UploadRate rate, UploadScheduler scheduler, long maxMemoryBytes, RandomGenerator random) {
         this.rate = rate;
+        this.scheduler = scheduler;
         this.maxMemoryBytes = maxMemoryBytes;
         this.random = random;
     }
@@ -101,6 +107,15 @@ final class PutWindow {
 
     long getConfirmedSequence() {
         return confirmedSequence;
+    }
+
+    void updateScheduler(long nowNanos) {
+        boolean isAwaited = !writes.isEmpty() && writes.getLast().isAwaited;
+        scheduler.updateLimits(isAwaited ? nowNanos - writes.getFirst().startNanos : 0, unconfirmedBytes, nowNanos);
+    }
+
+    long getUnconfirmedBytes() {
+        return unconfirmedBytes;
     }
 
     /** Returns the size of the unconfirmed objects, or 0 if an attempt of the oldest has failed. */
@@ -118,32 +133,35 @@ final class PutWindow {
                         && blockBytes < getFreeBytes());
     }
 
-    /** Returns the earliest start of the next key. If PUTs wait for bandwidth, about two do, since each further object only adds an index. */
+    /** Returns the earliest start of the next key. */
     long getNextKeyNanos() {
-        return writes.isEmpty() ? 0 : writes.getLast().startNanos + latencies.getQueueNanos() / 2;
+        return writes.isEmpty() && !scheduler.isTailPaced()
+                ? 0
+                : lastStartNanos + scheduler.computeKeySpacingNanos(latencies.getQueueNanos());
     }
 
     /** The object repeats the keys from the oldest one on that it may overtake, as far as bandwidth is spare. */
-    NextObject planObject(long blockBytes, long nowNanos) {
+    NextObject planObject(long blockBytes, boolean isAwaited, long nowNanos) {
         int firstIndex = writes.size();
         long repeatedBytes = 0;
         for (int index = writes.size() - 1; index >= Math.max(0, writes.size() - MAX_REPEATED_KEY_COUNT); index--) {
             Write write = writes.get(index);
             repeatedBytes += write.blockBytes;
-            if (!write.isRepeatable
-                    || !latencies.hasDistribution()
-                    || blockBytes + repeatedBytes >= getFreeBytes()
-                    || !bandwidth.admitsBytes(repeatedBytes, nowNanos)) {
+            if (!write.isRepeatable || !latencies.hasDistribution() || blockBytes + repeatedBytes >= getFreeBytes()) {
                 break;
             }
             if (!write.isStored && (write.hasFailedAttempt || latencies.mayOvertake(nowNanos - write.startNanos))) {
+                if (!scheduler.admitsRedundantBytes(repeatedBytes, nowNanos)) {
+                    break;
+                }
                 firstIndex = index;
             }
         }
         return new NextObject(
                 new TailPosition(confirmedSequence, confirmedSequence + firstIndex, confirmedSequence + writes.size()),
                 blockBytes,
-                blockBytes <= maxMemoryBytes / 4);
+                blockBytes <= maxMemoryBytes / 4,
+                isAwaited);
     }
 
     /** Adds the key that {@link #planObject} has just returned, whose encoded object has {@code sizeBytes}. */
@@ -151,10 +169,16 @@ final class PutWindow {
         Write write = new Write(
                 object, sizeBytes, nowNanos, new Backoff(Duration.ofMillis(20), Duration.ofSeconds(1), random));
         writes.add(write);
+        lastStartNanos = nowNanos;
         unconfirmedBytes += sizeBytes;
         memoryBytes += write.getMemoryBytes();
+        long containedBytes = 0;
+        for (Write contained : listContainedWrites(write)) {
+            contained.earlyHedgeNanos = Long.MAX_VALUE;
+            containedBytes += contained.blockBytes;
+        }
+        scheduler.recordSent(sizeBytes, write.blockBytes, containedBytes - write.blockBytes, nowNanos);
         Attempt attempt = startAttempt(write, nowNanos);
-        listContainedWrites(write).forEach(repeated -> repeated.earlyHedgeNanos = Long.MAX_VALUE);
         write.earlyHedgeNanos = latencies.hasDistribution() ? nowNanos + latencies.computeLateNanos() : Long.MAX_VALUE;
         return attempt;
     }
@@ -172,10 +196,13 @@ final class PutWindow {
     @Nullable
     Attempt startDueAttempt(boolean hedgesEarly, long nowNanos) {
         for (Write write : writes) {
-            if (hedgesEarly && write.earlyHedgeNanos <= nowNanos && !bandwidth.admitsBytes(write.sizeBytes, nowNanos)) {
+            if (hedgesEarly
+                    && write.earlyHedgeNanos <= nowNanos
+                    && !scheduler.admitsRedundantBytes(write.sizeBytes, nowNanos)) {
                 write.earlyHedgeNanos = Long.MAX_VALUE;
             }
             if (getAttemptNanos(write, hedgesEarly) <= nowNanos) {
+                scheduler.recordSent(write.sizeBytes, 0, write.sizeBytes, nowNanos);
                 return startAttempt(write, nowNanos);
             }
         }
@@ -189,10 +216,10 @@ final class PutWindow {
         consecutiveFailureCount = 0;
         long durationNanos = nowNanos - attempt.startNanos();
         latencies.recordPut(durationNanos, attempt.isAlone());
-        bandwidth.recordResponse(durationNanos - latencies.getBaseNanos(), nowNanos);
         if (!write.isInWindow) {
             return;
         }
+        scheduler.recordResponse(hasOvertaken(write));
         if (!write.isStored && writes.size() == 1) {
             rate.recordUpload(write.sizeBytes, durationNanos);
         } else if (!write.isStored) {
@@ -200,6 +227,10 @@ final class PutWindow {
         }
         listContainedWrites(write).forEach(stored -> stored.isStored = true);
         while (!writes.isEmpty() && writes.getFirst().isStored) {
+            Write first = writes.getFirst();
+            if (first.isAwaited) {
+                scheduler.recordConfirmation(first.sizeBytes, nowNanos - first.startNanos, nowNanos);
+            }
             removeFirstWrite();
             confirmedSequence++;
         }
@@ -211,6 +242,9 @@ final class PutWindow {
         if (write.isInWindow && !write.isStored) {
             consecutiveFailureCount = Math.min(consecutiveFailureCount + 1, OUTAGE_FAILURE_COUNT);
             write.hasFailedAttempt = true;
+            if (consecutiveFailureCount == OUTAGE_FAILURE_COUNT) {
+                scheduler.removeLimits(nowNanos);
+            }
             write.earlyHedgeNanos = Long.MAX_VALUE;
             write.nextAttemptNanos = nowNanos + write.backoff.computeNextDelay().toNanos();
         }
@@ -237,6 +271,15 @@ final class PutWindow {
                 (write.getSequence() + 1 - confirmedSequence));
     }
 
+    private boolean hasOvertaken(Write write) {
+        for (Write earlier : writes.subList(0, (int) (write.getSequence() - confirmedSequence))) {
+            if (!earlier.isStored && earlier.sizeBytes <= write.sizeBytes) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     private long getFreeBytes() {
         return Math.min(rate.getObjectBytes() - unconfirmedBytes, maxMemoryBytes - memoryBytes);
     }
@@ -253,7 +296,6 @@ final class PutWindow {
     }
 
     private Attempt startAttempt(Write write, long nowNanos) {
-        bandwidth.recordSent(write.sizeBytes, nowNanos);
         runningAttemptCount++;
         write.runningAttemptCount++;
         write.earlyHedgeNanos = Long.MAX_VALUE;

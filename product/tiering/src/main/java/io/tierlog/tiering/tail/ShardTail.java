@@ -126,17 +126,21 @@ public final class ShardTail {
         urgentCursors.remove(cursor);
     }
 
-    /** Encodes about {@code maxBytes} of new batches, first those for which acknowledgements wait, and with {@code urgentOnly} no others. */
-    CompletableFuture<TailCollection.Result> collectBlocks(long maxBytes, boolean urgentOnly) {
-        ArrayDeque<TailCursor> queue = new ArrayDeque<>(urgentCursors);
-        Worker encoder = queue.isEmpty() ? resources.encoder() : resources.urgentEncoder();
+    /**
+     * Encodes about {@code maxBytes} of new batches, first those for which acknowledgements wait, and with {@code urgentOnly} no others.
+     * With positive {@code bypassBytes}, it first takes that much of the smallest backlogs, and the other partitions take turns.
+     */
+    CompletableFuture<TailCollection.Result> collectBlocks(long maxBytes, long bypassBytes, boolean urgentOnly) {
+        ArrayDeque<TailCursor> queue = new ArrayDeque<>(bypassBytes > 0 ? Set.of() : urgentCursors);
+        Worker encoder = queue.isEmpty() && bypassBytes == 0 ? resources.encoder() : resources.urgentEncoder();
         urgentCursors.clear();
         if (!urgentOnly) {
             updateCommitMarks();
 
             queue.addAll(activeCursors);
         }
-        return new TailCollection(loop, resources, encoder, queue, maxBytes, this::deferCursor).collectBlocks();
+        return new TailCollection(loop, resources, encoder, queue, maxBytes, this::deferCursor)
+                .collectBlocks(bypassBytes);
     }
 
     void confirmBlocks(List<TailCollection.CollectedBlock> blocks) {

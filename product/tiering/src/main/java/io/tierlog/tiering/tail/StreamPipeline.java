@@ -1,5 +1,6 @@
 package io.tierlog.tiering.tail;
 
+import io.tierlog.tiering.schedule.UploadScheduler;
 import io.tierlog.tiering.tail.PutWindow.Attempt;
 import io.tierlog.tiering.tail.PutWindow.NextObject;
 import java.time.Duration;
@@ -21,6 +22,8 @@ final class StreamPipeline {
     /** About the time from a confirmation until the requests that it has released are committed. */
     private static final long RELEASE_NANOS = Duration.ofMillis(7).toNanos();
 
+    private static final long MIN_PACED_INTERVAL_NANOS = Duration.ofMillis(2).toNanos();
+    private static final int MIN_CONCURRENT_OBJECT_COUNT = 8;
     private static final long STALL_NANOS = Duration.ofSeconds(5).toNanos();
 
     /** Writes without a failed attempt are stalled only below 125 kB/s and half the measured rate. Failing their writers would make them send it all again. */
@@ -38,12 +41,15 @@ final class StreamPipeline {
     sealed interface Action {}
 
     /**
-     * Collect about {@code maxBytes}, and then call {@link #onCollected}. With 0, it only updates the recovery point.
+     * Collect about {@code maxBytes}, and then call {@link #onCollected}. If it and {@code bypassBytes} are 0, it only updates the recovery point.
      *
+     * @param maxShardBytes a further limit for each shard, so that one busy shard can fill an object. All sizes are uncompressed
+     * @param bypassBytes how much is taken first, from the partitions with the smallest backlogs; positive while the tail is paced
      * @param isUrgent whether it serves the calls of {@link #onUploadRequested} so far
      * @param isPeriodic whether it includes the partitions for which no acknowledgement waits
      */
-    record CollectBlocks(long maxBytes, boolean isUrgent, boolean isPeriodic) implements Action {}
+    record CollectBlocks(long maxBytes, long maxShardBytes, long bypassBytes, boolean isUrgent, boolean isPeriodic)
+            implements Action {}
 
     /** Encode the collected blocks, and send the attempt that {@link #onEncoded} returns. */
     record EncodeObject(NextObject object) implements Action {}
@@ -63,6 +69,11 @@ final class StreamPipeline {
     private final UploadRate rate;
     private final PutBudget budget;
     private final PutWindow window;
+    private final UploadScheduler scheduler;
+    private final long putIntervalNanos;
+
+    /** An object that took the whole window would limit the stream to the rate of one connection. */
+    private final long maxAwaitedObjectBytes;
 
     /** The keys below it have had their {@link ConfirmKey}. */
     private long announcedSequence;
@@ -75,6 +86,9 @@ final class StreamPipeline {
     private boolean isWriteRequested;
     private boolean hasRemainder;
 
+    /** An acknowledgement may wait for the batches that did not fit into the last collection. */
+    private boolean isRemainderRequested;
+
     /** An urgent collection takes the token of its PUT, so that no hedge delays the collected blocks. */
     private boolean hasToken;
 
@@ -84,10 +98,13 @@ final class StreamPipeline {
     private OptionalLong blockedSinceNanos = OptionalLong.empty();
 
     /** The unconfirmed objects take at most {@code maxObjectBytes} together, and so do the collected blocks, apart from the last block of each. */
-    StreamPipeline(long maxObjectBytes, int maxPutsPerSecond, RandomGenerator random) {
+    StreamPipeline(long maxObjectBytes, int maxPutsPerSecond, UploadScheduler scheduler, RandomGenerator random) {
         this.rate = new UploadRate(maxObjectBytes);
         this.budget = new PutBudget(maxPutsPerSecond);
-        this.window = new PutWindow(rate, maxObjectBytes, random);
+        this.window = new PutWindow(rate, scheduler, maxObjectBytes, random);
+        this.scheduler = scheduler;
+        this.putIntervalNanos = 1_000_000_000L / maxPutsPerSecond;
+        this.maxAwaitedObjectBytes = maxObjectBytes / Math.clamp(maxPutsPerSecond / 6, 1, MIN_CONCURRENT_OBJECT_COUNT);
     }
 
     /** Reports that an acknowledgement waits for records that may not be collected yet. */
@@ -95,13 +112,13 @@ final class StreamPipeline {
         isCollectionRequested = true;
     }
 
-    /** {@code foundRemainder} means that another collection would find more at once. */
-    void onCollected(long blockBytes, boolean foundRemainder) {
+    /** {@code batchBytes} is the uncompressed size of the blocks. {@code foundRemainder} means that another collection would find more at once. */
+    void onCollected(long batchBytes, long blockBytes, boolean foundRemainder) {
+        scheduler.recordCollection(batchBytes, blockBytes, foundRemainder);
         isCollecting = false;
         pendingBytes += blockBytes;
         hasRemainder |= foundRemainder;
-        // An acknowledgement may wait for the batches that did not fit.
-        isCollectionRequested |= isWriteRequested && foundRemainder;
+        isRemainderRequested |= foundRemainder && (isWriteRequested || scheduler.isTailPaced());
         isWriteRequested &= pendingBytes > 0;
     }
 
@@ -145,15 +162,15 @@ final class StreamPipeline {
             blockedSinceNanos = OptionalLong.empty();
             return new ConfirmKey(announcedSequence++);
         }
+        window.updateScheduler(nowNanos);
         if (status != StreamStatus.ABSENT && window.isEmpty()) {
             blockedSinceNanos = OptionalLong.empty();
         } else if (blockedSinceNanos.isEmpty()) {
             blockedSinceNanos = OptionalLong.of(nowNanos);
         }
         // The next object can repeat the blocks of a late PUT, which takes no token.
-        boolean hedgesEarly = status != StreamStatus.WRITABLE
-                || !(isCollectionRequested || isWriteRequested)
-                || !window.hasCapacity(pendingBytes, nowNanos);
+        boolean hedgesEarly =
+                status != StreamStatus.WRITABLE || !isAwaited() || !window.hasCapacity(pendingBytes, nowNanos);
         Attempt attempt = budget.getNextTokenNanos() <= nowNanos ? window.startDueAttempt(hedgesEarly, nowNanos) : null;
         if (attempt != null) {
             budget.takeToken(nowNanos);
@@ -166,6 +183,8 @@ final class StreamPipeline {
         if (status == StreamStatus.SUPERSEDED && window.isEmpty()) {
             return replaceStream();
         }
+        // No collection can add to a full object, so the request for one starts its write.
+        isWriteRequested |= isAwaited() && isFull() && pendingBytes > 0;
         boolean isWritable = status == StreamStatus.WRITABLE;
         long writeNanos = isWritable && isWriteDue(nowNanos) ? getTokenNanos() : Long.MAX_VALUE;
         if (writeNanos <= nowNanos) {
@@ -175,15 +194,28 @@ final class StreamPipeline {
         long periodicNanos = Long.MAX_VALUE;
         long urgentNanos = Long.MAX_VALUE;
         if (pendingBytes > 0 || hasUnstoredCommits) {
-            periodicNanos = hasCapacity && hasRemainder ? nowNanos : nextCollectionNanos;
-            if (hasCapacity && isCollectionRequested && window.hasCapacity(pendingBytes, nowNanos)) {
-                urgentNanos = Math.max(getTokenNanos(), Math.max(nextUrgentCollectionNanos, window.getNextKeyNanos()));
+            boolean isPaced = scheduler.isTailPaced();
+            periodicNanos = hasCapacity && hasRemainder && !isPaced ? nowNanos : nextCollectionNanos;
+            if (hasCapacity && window.hasCapacity(pendingBytes, nowNanos)) {
+                urgentNanos = Math.max(
+                        Math.max(findRequestNanos(nowNanos), getTokenNanos()),
+                        Math.max(nextUrgentCollectionNanos, window.getNextKeyNanos()));
             }
         }
         long collectionNanos = Math.min(periodicNanos, urgentNanos);
         return collectionNanos <= nowNanos
                 ? startCollection(hasCapacity, periodicNanos <= nowNanos, urgentNanos <= nowNanos, nowNanos)
                 : new Wait(Math.min(attemptNanos, Math.min(writeNanos, collectionNanos)));
+    }
+
+    /** Returns from when an urgent collection has something to do. */
+    private long findRequestNanos(long nowNanos) {
+        if (isCollectionRequested) {
+            return nowNanos;
+        }
+        return isRemainderRequested
+                ? scheduler.findResumeNanos(window.getUnconfirmedBytes() + pendingBytes, nowNanos)
+                : Long.MAX_VALUE;
     }
 
     private boolean isWriteDue(long nowNanos) {
@@ -193,7 +225,19 @@ final class StreamPipeline {
     }
 
     private boolean isFull() {
-        return pendingBytes >= rate.getObjectBytes() * 3 / 4;
+        return pendingBytes >= getObjectBytes() * 3 / 4;
+    }
+
+    private boolean isAwaited() {
+        return isCollectionRequested || isRemainderRequested || isWriteRequested;
+    }
+
+    private long getObjectBytes() {
+        return Math.min(
+                rate.getObjectBytes(),
+                isAwaited()
+                        ? Math.min(maxAwaitedObjectBytes, scheduler.computeObjectBytes(putIntervalNanos))
+                        : Long.MAX_VALUE);
     }
 
     private long getTokenNanos() {
@@ -209,21 +253,36 @@ final class StreamPipeline {
 
     private Action startCollection(boolean hasCapacity, boolean isPeriodic, boolean isUrgent, long nowNanos) {
         isCollecting = true;
-        if (isPeriodic) {
+        boolean isPaced = scheduler.isTailPaced();
+        if (isPeriodic || isPaced) {
             nextCollectionNanos = nowNanos + COLLECTION_INTERVAL_NANOS;
             hasRemainder = false;
         }
         if (isUrgent) {
             acquireToken(nowNanos);
             isCollectionRequested = false;
+            isRemainderRequested = false;
+            // A backlog that cannot be collected must not cause a busy loop.
+            nextUrgentCollectionNanos = isPaced ? nowNanos + MIN_PACED_INTERVAL_NANOS : nextUrgentCollectionNanos;
             isWriteRequested = true;
         }
-        return new CollectBlocks(hasCapacity ? rate.getObjectBytes() - pendingBytes : 0, isUrgent, isPeriodic);
+        if (!hasCapacity) {
+            return new CollectBlocks(0, 0, 0, isUrgent, isPeriodic);
+        }
+        long allowedBytes = isPaced && !isUrgent
+                ? 0
+                : scheduler.computeAllowedBytes(window.getUnconfirmedBytes() + pendingBytes, nowNanos);
+        return new CollectBlocks(
+                Math.min(rate.getObjectBytes() - pendingBytes, scheduler.estimateBatchBytes(allowedBytes)),
+                scheduler.estimateBatchBytes(getObjectBytes() - pendingBytes),
+                scheduler.estimateBatchBytes(scheduler.computeBypassBytes()),
+                isUrgent,
+                isPeriodic || isPaced);
     }
 
     private Action startWrite(long nowNanos) {
         acquireToken(nowNanos);
-        NextObject object = window.planObject(pendingBytes, nowNanos);
+        NextObject object = window.planObject(pendingBytes, isWriteRequested, nowNanos);
         hasToken = false;
         pendingBytes = 0;
         isWriteRequested = false;

@@ -14,6 +14,7 @@ import io.tierlog.storage.TailRange;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -29,6 +30,11 @@ final class TailCollection {
     record Result(List<CollectedBlock> blocks, boolean hasRemainder) {}
 
     private record CopiedRange(TailCursor cursor, boolean startsSegment, ByteBuf batches) {}
+
+    private record Backlog(TailCursor cursor, long sizeBytes) {}
+
+    /** Smaller blocks would compress badly. */
+    private static final int MIN_RANGE_BYTES = 32 << 10;
 
     private static final int BLOCKS_PER_TASK = 2;
     private static final int BLOCKS_PER_DISK_READ = 4;
@@ -60,9 +66,43 @@ final class TailCollection {
         this.visitListener = visitListener;
     }
 
-    CompletableFuture<Result> collectBlocks() {
+    CompletableFuture<Result> collectBlocks(long bypassBytes) {
+        if (bypassBytes > 0) {
+            copySmallestBacklogs(bypassBytes);
+        }
         copyNextRanges();
         return result;
+    }
+
+    private void copySmallestBacklogs(long maxBytes) {
+        List<Backlog> backlogs = queue.stream()
+                .filter(TailCursor::hasCollectableRecords)
+                .map(cursor -> new Backlog(cursor, estimateBacklogBytes(cursor)))
+                .sorted(Comparator.comparingLong(Backlog::sizeBytes))
+                .toList();
+        List<Supplier<CollectedBlock>> ranges = new ArrayList<>();
+        // The estimate assumes records of equal size, so the copied bytes count.
+        long endBytes = remainingBytes - maxBytes;
+        for (Backlog backlog : backlogs) {
+            if (remainingBytes - backlog.sizeBytes() < endBytes) {
+                break;
+            }
+            copyRange(backlog.cursor(), ranges);
+        }
+        submitRanges(ranges);
+    }
+
+    private static long estimateBacklogBytes(TailCursor cursor) {
+        LocalLog log = cursor.getLog();
+        return SegmentSizes.estimateBytesFrom(log, cursor.getCollectedEndOffset())
+                - SegmentSizes.estimateBytesFrom(log, log.getHighWatermark());
+    }
+
+    private void submitRanges(List<Supplier<CollectedBlock>> ranges) {
+        if (!ranges.isEmpty()) {
+            encodings.add(
+                    encoder.submit(() -> ranges.stream().map(Supplier::get).toList()));
+        }
     }
 
     private void copyNextRanges() {
@@ -74,10 +114,7 @@ final class TailCollection {
                 copyRange(cursor, ranges);
             }
         }
-        if (!ranges.isEmpty()) {
-            encodings.add(
-                    encoder.submit(() -> ranges.stream().map(Supplier::get).toList()));
-        }
+        submitRanges(ranges);
         if (remainingBytes > 0 && !queue.isEmpty()) {
             // Unlike a queued task, a timer runs only after the next poll of the sockets.
             loop.schedule(0, this::copyNextRanges);
@@ -111,7 +148,7 @@ final class TailCollection {
             advanceCursor(cursor, block.getEndOffset(), block.block().sizeBytes());
             return;
         }
-        TailRange range = log.findTailRange(offset, log.getHighWatermark(), resources.blockBytes());
+        TailRange range = log.findTailRange(offset, log.getHighWatermark(), limitRangeBytes(resources.blockBytes()));
         if (range != null) {
             ByteBuf batches = resources.allocator().buffer(range.getSizeBytes());
             range.copyTo(batches);
@@ -119,23 +156,27 @@ final class TailCollection {
             advanceCursor(cursor, range.getEndOffset(), batches.readableBytes());
             return;
         }
-        long backlogBytes = SegmentSizes.estimateBytesFrom(log, offset)
-                - SegmentSizes.estimateBytesFrom(log, log.getHighWatermark());
+        long backlogBytes = estimateBacklogBytes(cursor);
         if (backlogBytes > 2 * resources.objectBytes()
                 && cursor.awaitsSegmentUploads(resources.clock().getMonotonicNanos())) {
             // The segment uploads take such a backlog once and in parallel, and the cursor follows the remote end
             // offset. Later records stay in the open segment until then: a segment per pass would be uploaded more
             // slowly
             // than it is written.
+            cursor.prioritizeSegments();
             if (!segment.isClosed()) {
                 cursor.closeSegment();
             }
         } else if (!segment.isDamaged()) {
-            int readBytes = BLOCKS_PER_DISK_READ * resources.blockBytes();
+            int readBytes = limitRangeBytes(BLOCKS_PER_DISK_READ * resources.blockBytes());
             remainingBytes -= Math.clamp(backlogBytes, 1, readBytes);
             visitListener.accept(cursor);
             readRange(cursor, segment, offset, readBytes);
         }
+    }
+
+    private int limitRangeBytes(int maxBytes) {
+        return (int) Math.min(maxBytes, Math.max(MIN_RANGE_BYTES, remainingBytes));
     }
 
     private void advanceCursor(TailCursor cursor, long endOffset, int sizeBytes) {

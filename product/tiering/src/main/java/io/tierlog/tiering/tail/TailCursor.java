@@ -206,6 +206,13 @@ public final class TailCursor {
         return nowNanos - sessionLossNanos.getAsLong() < SESSION_TIMEOUT_NANOS;
     }
 
+    /** Gives the segment uploads a share of a limited store if answers depend on them. */
+    void prioritizeSegments() {
+        if (isBucketRequired) {
+            shard.getUploader().getGate().prioritizeSegments();
+        }
+    }
+
     /** Makes the segment uploads take all committed records. */
     void closeSegment() {
         segmentCloser.accept(log.getHighWatermark());

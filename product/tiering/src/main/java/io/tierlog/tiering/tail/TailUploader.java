@@ -18,6 +18,7 @@ import io.tierlog.objectformat.TailObject;
 import io.tierlog.objectformat.TailPosition;
 import io.tierlog.objectstore.ObjectStore;
 import io.tierlog.tiering.health.StoreHealth;
+import io.tierlog.tiering.schedule.UploadGate;
 import io.tierlog.tiering.tail.PutWindow.Attempt;
 import io.tierlog.tiering.tail.PutWindow.NextObject;
 import io.tierlog.tiering.tail.StreamPipeline.StreamStatus;
@@ -56,7 +57,8 @@ public final class TailUploader {
     private final StreamSession session;
     private final ConditionalWriteCheck writeCheck;
     private final TailMetrics metrics;
-    private final long originNanos;
+    private final UploadGate gate;
+    private final ShardBudgets shardBudgets;
     private final List<ShardTail> shards = new CopyOnWriteArrayList<>();
 
     /** The blocks of the next object. */
@@ -84,6 +86,7 @@ public final class TailUploader {
             ObjectStore store,
             StoreHealth health,
             ControllerClient controller,
+            UploadGate gate,
             BlockCodec codec,
             int blockBytes,
             long maxObjectBytes,
@@ -105,8 +108,9 @@ public final class TailUploader {
                 threads.createWorker("tail-reader", 2, Threads.Priority.BACKGROUND),
                 blockBytes,
                 maxObjectBytes);
-        this.originNanos = clock.getMonotonicNanos();
-        this.pipeline = new StreamPipeline(maxObjectBytes, maxPutsPerSecond, environment.random());
+        this.gate = gate;
+        this.shardBudgets = new ShardBudgets(blockBytes);
+        this.pipeline = new StreamPipeline(maxObjectBytes, maxPutsPerSecond, gate.getScheduler(), environment.random());
         this.session = new StreamSession(brokerId, clock, loop, controller, this::executeActions);
         this.writeCheck = new ConditionalWriteCheck(
                 loop,
@@ -177,6 +181,10 @@ public final class TailUploader {
         return controller.isConnected();
     }
 
+    UploadGate getGate() {
+        return gate;
+    }
+
     ConditionalWriteCheck getWriteCheck() {
         return writeCheck;
     }
@@ -203,7 +211,7 @@ public final class TailUploader {
     }
 
     private long getElapsedNanos() {
-        return clock.getMonotonicNanos() - originNanos;
+        return gate.getElapsedNanos();
     }
 
     private void executeActions() {
@@ -259,11 +267,16 @@ public final class TailUploader {
         long startNanos = getElapsedNanos();
         OptionalLong servedRequestNanos = action.isUrgent() ? requestNanos : OptionalLong.empty();
         requestNanos = action.isUrgent() ? OptionalLong.empty() : requestNanos;
-        long bytesPerShard = Math.ceilDiv(action.maxBytes(), shards.size());
+        long[] maxBytes = shardBudgets.divideBytes(action.maxBytes(), action.bypassBytes() > 0, shards.size());
+        long bypassBytes = ShardBudgets.divideBypassBytes(action.bypassBytes(), shards.size());
         Map<ShardTail, CompletableFuture<TailCollection.Result>> collections = new LinkedHashMap<>();
-        shards.forEach(shard -> collections.put(
-                shard,
-                Futures.startOn(shard.getLoop(), () -> shard.collectBlocks(bytesPerShard, !action.isPeriodic()))));
+        for (ShardTail shard : shards) {
+            long shardBytes = Math.min(maxBytes[collections.size()], action.maxShardBytes());
+            collections.put(
+                    shard,
+                    Futures.startOn(
+                            shard.getLoop(), () -> shard.collectBlocks(shardBytes, bypassBytes, !action.isPeriodic())));
+        }
         loop.handleCompletion(
                 CompletableFuture.allOf(collections.values().toArray(CompletableFuture<?>[]::new)),
                 _ -> {
@@ -279,19 +292,23 @@ public final class TailUploader {
     }
 
     private void addBlocks(Map<ShardTail, CompletableFuture<TailCollection.Result>> collections) {
+        long batchBytes = 0;
         long blockBytes = 0;
+        int shardIndex = 0;
         boolean hasRemainder = false;
         for (var collection : collections.entrySet()) {
             TailCollection.Result result = collection.getValue().resultNow();
             hasRemainder |= result.hasRemainder();
+            shardBudgets.recordRemainder(shardIndex++, result.hasRemainder());
             for (CollectedBlock collected : result.blocks()) {
                 pendingBlocks
                         .computeIfAbsent(collection.getKey(), _ -> new ArrayList<>())
                         .add(collected);
+                batchBytes += collected.block().sizeBytes();
                 blockBytes += collected.block().encoded().readableBytes();
             }
         }
-        pipeline.onCollected(blockBytes, hasRemainder);
+        pipeline.onCollected(batchBytes, blockBytes, hasRemainder);
     }
 
     /** The new stream gets only what is collected from now on, and so nothing of a leadership that ended before its registration. */

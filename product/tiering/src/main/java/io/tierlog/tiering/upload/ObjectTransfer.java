@@ -120,9 +120,10 @@ final class ObjectTransfer {
 
     private void uploadPart(MultipartUpload target, Part part) {
         int partNumber = uploadedParts.size() + 1;
-        CompletableFuture<UploadedPart> uploadedPart = upload.retryStoreCall(
-                        store -> store.uploadPart(
-                                target, partNumber, part.content().nioBuffer()),
+        CompletableFuture<UploadedPart> uploadedPart = upload.retryTransfer(
+                        part.content().readableBytes(),
+                        (store, pacer) -> store.uploadPart(
+                                target, partNumber, part.content().nioBuffer(), pacer),
                         error -> !hasReason(error, Reason.NOT_FOUND))
                 .whenComplete((_, error) -> {
                     releasePart(part);

@@ -8,10 +8,12 @@ import io.tierlog.metadata.rpc.ControllerRequest;
 import io.tierlog.objectformat.ObjectKeys;
 import io.tierlog.objectstore.ObjectStore;
 import io.tierlog.objectstore.ObjectStoreException;
+import io.tierlog.objectstore.UploadPacer;
 import io.tierlog.tiering.context.TieringInputs;
 import java.nio.ByteBuffer;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -66,7 +68,7 @@ final class ObjectUpload {
     }
 
     CompletableFuture<Void> putObject(ByteBuffer content) {
-        return retryStoreCall(store -> store.putObject(key, content), _ -> {
+        return retryTransfer(content.remaining(), (store, pacer) -> store.putObject(key, content, pacer), _ -> {
             hasFailedPut = true;
             return true;
         });
@@ -83,8 +85,30 @@ final class ObjectUpload {
     /** {@code isRetriable} sees only the failures of calls that were sent; the others are always repeated. */
     <T> CompletableFuture<T> retryStoreCall(
             Function<ObjectStore, CompletableFuture<T>> call, Predicate<Throwable> isRetriable) {
+        return retryWrite(() -> client.sendWrite(key, call), isRetriable);
+    }
+
+    /** Like {@link #retryStoreCall}, for a call with a body of {@code sizeBytes}, each attempt of which waits for spare bandwidth. */
+    <T> CompletableFuture<T> retryTransfer(
+            int sizeBytes,
+            BiFunction<ObjectStore, UploadPacer, CompletableFuture<T>> call,
+            Predicate<Throwable> isRetriable) {
+        return retryWrite(
+                () -> client.getGate()
+                        .sendSegmentRequest(
+                                replica.getEventLoop(),
+                                replica.getPartitionId(),
+                                sizeBytes,
+                                pacer -> cancelled
+                                        ? CompletableFuture.<T>failedFuture(createCancellation())
+                                        : client.sendWrite(key, store -> call.apply(store, pacer))),
+                isRetriable);
+    }
+
+    private <T> CompletableFuture<T> retryWrite(
+            Supplier<CompletableFuture<T>> write, Predicate<Throwable> isRetriable) {
         return retryCall(
-                () -> client.sendWrite(key, call),
+                write,
                 error -> ObjectStoreException.hasReason(error, ObjectStoreException.Reason.NOT_SENT)
                         || isRetriable.test(error));
     }

@@ -9,6 +9,7 @@ import io.tierlog.objectstore.ObjectStore;
 import io.tierlog.tiering.context.TieringInputs;
 import io.tierlog.tiering.health.RetryPolicy;
 import io.tierlog.tiering.health.StoreHealth;
+import io.tierlog.tiering.schedule.UploadGate;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -18,6 +19,7 @@ import java.util.function.Supplier;
 public final class UploadClient {
     private final ObjectStore store;
     private final StoreHealth health;
+    private final UploadGate gate;
     private final ControllerClient controller;
     private final RetryPolicy retryPolicy;
     private final Supplier<UUID> idGenerator;
@@ -25,11 +27,13 @@ public final class UploadClient {
     public UploadClient(
             ObjectStore store,
             StoreHealth health,
+            UploadGate gate,
             ControllerClient controller,
             RetryPolicy retryPolicy,
             Supplier<UUID> idGenerator) {
         this.store = store;
         this.health = health;
+        this.gate = gate;
         this.controller = controller;
         this.retryPolicy = retryPolicy;
         this.idGenerator = idGenerator;
@@ -38,6 +42,10 @@ public final class UploadClient {
     /** Chooses a new object id, and so a key that has never been used. */
     ObjectUpload createUpload(TieringInputs replica, OpenUpload.Kind kind, int leaderEpoch, long startOffset) {
         return new ObjectUpload(this, replica, new OpenUpload(kind, idGenerator.get(), leaderEpoch, startOffset));
+    }
+
+    UploadGate getGate() {
+        return gate;
     }
 
     Backoff createBackoff() {

@@ -24,7 +24,7 @@ final class PipelineComparison {
         for (double linkBytesPerSecond : new double[] {7e6, 10e6, 20e6}) {
             stores.put("Standard, link of %.0f MB/s".formatted(linkBytesPerSecond / 1e6), run -> {
                 run.setLogNormalLatency(45, 200, 0);
-                run.linkBytesPerSecond = linkBytesPerSecond;
+                run.link.bytesPerSecond = linkBytesPerSecond;
             });
         }
         stores.forEach((name, store) -> printRow(name, store, run -> run.startOpenLoop(500, 10_000)));
@@ -35,7 +35,7 @@ final class PipelineComparison {
         printRow("Fixed, 40 clients", stores.get("Fixed"), run -> run.startClosedLoop(40, 4_000));
         printRow(
                 "Fixed, link of 0.2 MB/s, 0.05 MB/s",
-                run -> run.linkBytesPerSecond = 2e5,
+                run -> run.link.bytesPerSecond = 2e5,
                 run -> run.startOpenLoop(500, 100));
     }
 

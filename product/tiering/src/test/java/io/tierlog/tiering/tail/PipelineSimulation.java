@@ -3,6 +3,7 @@ package io.tierlog.tiering.tail;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tierlog.objectformat.TailPosition;
+import io.tierlog.tiering.schedule.UploadScheduler;
 import io.tierlog.tiering.tail.PutWindow.Attempt;
 import io.tierlog.tiering.tail.PutWindow.NextObject;
 import io.tierlog.tiering.tail.StreamPipeline.StreamStatus;
@@ -11,9 +12,7 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.Comparator;
 import java.util.List;
-import java.util.PriorityQueue;
 import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
 import java.util.function.DoubleSupplier;
@@ -26,9 +25,6 @@ final class PipelineSimulation {
     static final int INDEX_BYTES = 6_000;
 
     private static final double COLLECTION_MS = 2;
-    private static final double CONNECTION_BYTES_PER_MS = 80_000;
-
-    private record Event(long timeNanos, long index, Runnable task) {}
 
     private record Commit(long timeNanos, int sizeBytes, Runnable onConfirmed) {}
 
@@ -40,32 +36,43 @@ final class PipelineSimulation {
     DoubleSupplier latencyMs = () -> 30;
     BooleanSupplier failsPut = () -> false;
 
-    /** The bandwidth that all PUTs share, in the order of their starts. */
-    double linkBytesPerSecond = Double.POSITIVE_INFINITY;
+    final VirtualLink link;
+    final UploadScheduler scheduler;
+    double connectionBytesPerSecond = 80e6;
+    double diskPressure;
+
+    /** The sizes of commits are compressed ones. */
+    int compressionRatio = 1;
 
     boolean acknowledgementsWait = true;
     long committedBytes;
     long sentBytes;
     long redundantBytes;
     int maxUnconfirmedCount;
-    long nowNanos;
+    int indexBytes = INDEX_BYTES;
 
     private final StreamPipeline pipeline;
-    private final PriorityQueue<Event> events =
-            new PriorityQueue<>(Comparator.comparingLong(Event::timeNanos).thenComparingLong(Event::index));
+
+    /** The commits of a partition with little traffic. */
+    private final ArrayDeque<Commit> smallPartitionCommits = new ArrayDeque<>();
+
     private final ArrayDeque<Commit> uncollectedCommits = new ArrayDeque<>();
     private final List<StartedObject> objects = new ArrayList<>();
     private final BitSet storedKeys = new BitSet();
     private List<Commit> pendingCommits = new ArrayList<>();
-    private long eventCount;
     private long timerNanos = Long.MAX_VALUE;
-    private long linkFreeNanos;
     private int confirmedCount;
     private int unconfirmedCommitCount;
 
     PipelineSimulation(long seed, int maxPutsPerSecond) {
+        this(seed, maxPutsPerSecond, new VirtualLink());
+    }
+
+    PipelineSimulation(long seed, int maxPutsPerSecond, VirtualLink link) {
+        this.link = link;
+        this.scheduler = new UploadScheduler(() -> diskPressure, () -> link.nowNanos / 1_000_000);
         this.random = new SplittableRandom(seed);
-        this.pipeline = new StreamPipeline(MAX_OBJECT_BYTES, maxPutsPerSecond, random.split());
+        this.pipeline = new StreamPipeline(MAX_OBJECT_BYTES, maxPutsPerSecond, scheduler, random.split());
     }
 
     /** Draws log-normal latencies; {@code commonShare} of their variance is the same for 250 ms. */
@@ -73,7 +80,7 @@ final class PipelineSimulation {
         double sigma = Math.log(p99Ms / medianMs) / 2.326;
         long commonSeed = random.nextLong();
         latencyMs = () -> {
-            double common = new SplittableRandom(commonSeed + nowNanos / 250_000_000).nextGaussian();
+            double common = new SplittableRandom(commonSeed + link.nowNanos / 250_000_000).nextGaussian();
             return medianMs
                     * Math.exp(sigma
                             * (Math.sqrt(commonShare) * common + Math.sqrt(1 - commonShare) * random.nextGaussian()));
@@ -82,7 +89,7 @@ final class PipelineSimulation {
 
     /** Commits batches in a Poisson process, whatever their latency. */
     void startOpenLoop(double batchesPerSecond, int batchBytes) {
-        scheduleTask(random.nextExponential() * 1000 / batchesPerSecond, () -> {
+        link.scheduleTask(random.nextExponential() * 1000 / batchesPerSecond, () -> {
             commitBatch(batchBytes, () -> {});
             startOpenLoop(batchesPerSecond, batchBytes);
         });
@@ -91,12 +98,18 @@ final class PipelineSimulation {
     /** Starts clients whose next batch is committed 2 to 6 ms after the confirmation of the previous one. */
     void startClosedLoop(int clientCount, int batchBytes) {
         for (int index = 0; index < clientCount; index++) {
-            scheduleTask(random.nextDouble(2, 6), () -> commitBatch(batchBytes, () -> startClosedLoop(1, batchBytes)));
+            link.scheduleTask(
+                    random.nextDouble(2, 6), () -> commitBatch(batchBytes, () -> startClosedLoop(1, batchBytes)));
         }
     }
 
     void commitBatch(int sizeBytes, Runnable onConfirmed) {
-        uncollectedCommits.add(new Commit(nowNanos, sizeBytes, onConfirmed));
+        commitBatch(sizeBytes, false, onConfirmed);
+    }
+
+    void commitBatch(int sizeBytes, boolean isOfSmallPartition, Runnable onConfirmed) {
+        (isOfSmallPartition ? smallPartitionCommits : uncollectedCommits)
+                .add(new Commit(link.nowNanos, sizeBytes, onConfirmed));
         committedBytes += sizeBytes;
         unconfirmedCommitCount++;
         if (acknowledgementsWait) {
@@ -109,13 +122,7 @@ final class PipelineSimulation {
     }
 
     void runFor(Duration duration) {
-        long endNanos = nowNanos + duration.toNanos();
-        while (!events.isEmpty() && events.peek().timeNanos() <= endNanos) {
-            Event event = events.remove();
-            nowNanos = event.timeNanos();
-            event.task().run();
-        }
-        nowNanos = endNanos;
+        link.runFor(duration);
     }
 
     void resetMeasurements() {
@@ -141,25 +148,21 @@ final class PipelineSimulation {
     }
 
     boolean isStalled() {
-        return nowNanos - pipeline.getBlockedSinceNanos().orElse(nowNanos) > pipeline.computeStallNanos();
-    }
-
-    private void scheduleTask(double delayMs, Runnable task) {
-        events.add(new Event(nowNanos + (long) (delayMs * 1e6), eventCount++, task));
+        return link.nowNanos - pipeline.getBlockedSinceNanos().orElse(link.nowNanos) > pipeline.computeStallNanos();
     }
 
     private void executeActions() {
         while (true) {
-            switch (pipeline.decideAction(StreamStatus.WRITABLE, unconfirmedCommitCount > 0, nowNanos)) {
-                case StreamPipeline.CollectBlocks collection -> collectCommits(collection.maxBytes());
+            switch (pipeline.decideAction(StreamStatus.WRITABLE, unconfirmedCommitCount > 0, link.nowNanos)) {
+                case StreamPipeline.CollectBlocks collection -> collectCommits(collection);
                 case StreamPipeline.EncodeObject(NextObject object) -> encodeObject(object);
                 case StreamPipeline.RepeatPut(Attempt attempt) -> sendPut(attempt);
                 case StreamPipeline.ConfirmKey(long sequence) -> confirmKey(sequence);
                 case StreamPipeline.ReplaceStream _ -> throw new AssertionError("The stream has no successor");
                 case StreamPipeline.Wait(long untilNanos) -> {
                     if (untilNanos != timerNanos && untilNanos != Long.MAX_VALUE) {
-                        assertThat(untilNanos).isGreaterThan(nowNanos);
-                        events.add(new Event(untilNanos, eventCount++, this::executeActions));
+                        assertThat(untilNanos).isGreaterThan(link.nowNanos);
+                        link.scheduleAt(untilNanos, this::executeActions);
                     }
                     timerNanos = untilNanos;
                     return;
@@ -168,16 +171,22 @@ final class PipelineSimulation {
         }
     }
 
-    private void collectCommits(long maxBytes) {
+    private void collectCommits(StreamPipeline.CollectBlocks collection) {
         List<Commit> commits = new ArrayList<>();
-        for (long sizeBytes = 0; sizeBytes < maxBytes && !uncollectedCommits.isEmpty(); ) {
+        if (collection.maxBytes() + collection.bypassBytes() > 0) {
+            commits.addAll(smallPartitionCommits);
+            smallPartitionCommits.clear();
+        }
+        for (long sizeBytes = sumBytes(commits);
+                compressionRatio * sizeBytes < Math.min(collection.maxBytes(), collection.maxShardBytes())
+                        && !uncollectedCommits.isEmpty(); ) {
             commits.add(uncollectedCommits.remove());
             sizeBytes += commits.getLast().sizeBytes();
         }
         boolean hasRemainder = !uncollectedCommits.isEmpty();
-        scheduleTask(COLLECTION_MS, () -> {
+        link.scheduleTask(COLLECTION_MS, () -> {
             pendingCommits.addAll(commits);
-            pipeline.onCollected(sumBytes(commits), hasRemainder);
+            pipeline.onCollected(compressionRatio * sumBytes(commits), sumBytes(commits), hasRemainder);
             executeActions();
         });
     }
@@ -190,34 +199,38 @@ final class PipelineSimulation {
         long repeatedBytes = objects.subList((int) position.firstSequence(), objects.size()).stream()
                 .mapToLong(repeated -> sumBytes(repeated.commits()))
                 .sum();
-        int sizeBytes = (int) (INDEX_BYTES + repeatedBytes + sumBytes(pendingCommits));
+        int sizeBytes = (int) (indexBytes + repeatedBytes + sumBytes(pendingCommits));
         redundantBytes += repeatedBytes;
         objects.add(new StartedObject(position, sizeBytes, pendingCommits));
         pendingCommits = new ArrayList<>();
         maxUnconfirmedCount = Math.max(maxUnconfirmedCount, objects.size() - confirmedCount);
         assertThat(maxUnconfirmedCount).isLessThanOrEqualTo(TailPosition.WINDOW_SIZE);
-        sendPut(pipeline.onEncoded(object, sizeBytes, nowNanos));
+        sendPut(pipeline.onEncoded(object, sizeBytes, link.nowNanos));
     }
 
     private void sendPut(Attempt attempt) {
         StartedObject object = objects.get((int) attempt.write().getSequence());
-        putTimesNanos.add(nowNanos);
+        putTimesNanos.add(link.nowNanos);
         sentBytes += object.sizeBytes();
         redundantBytes += attempt.isHedge() ? object.sizeBytes() : 0;
-        linkFreeNanos = Math.max(linkFreeNanos, nowNanos) + (long) (1e9 * object.sizeBytes() / linkBytesPerSecond);
-        double transferMs = Math.max((linkFreeNanos - nowNanos) / 1e6, object.sizeBytes() / CONNECTION_BYTES_PER_MS);
+        long connectionEndNanos = link.nowNanos + (long) (1e9 * object.sizeBytes() / connectionBytesPerSecond);
+        long latencyNanos = (long) (latencyMs.getAsDouble() * 1e6);
         boolean fails = failsPut.getAsBoolean();
-        scheduleTask(transferMs + latencyMs.getAsDouble(), () -> {
-            if (fails) {
-                pipeline.onFailed(attempt, nowNanos);
-            } else {
-                storedKeys.set(
-                        (int) object.position().firstSequence(),
-                        (int) object.position().sequence() + 1);
-                pipeline.onStored(attempt, nowNanos);
-            }
-            executeActions();
-        });
+        link.sendBytes(
+                object.sizeBytes(),
+                () -> link.scheduleAt(
+                        Math.max(link.nowNanos, connectionEndNanos) + latencyNanos,
+                        () -> finishPut(attempt, object.position(), fails)));
+    }
+
+    private void finishPut(Attempt attempt, TailPosition position, boolean fails) {
+        if (fails) {
+            pipeline.onFailed(attempt, link.nowNanos);
+        } else {
+            storedKeys.set((int) position.firstSequence(), (int) position.sequence() + 1);
+            pipeline.onStored(attempt, link.nowNanos);
+        }
+        executeActions();
     }
 
     private void confirmKey(long sequence) {
@@ -227,7 +240,7 @@ final class PipelineSimulation {
                 .isTrue();
         for (Commit commit : objects.get(confirmedCount++).commits()) {
             unconfirmedCommitCount--;
-            latenciesNanos.add(nowNanos - commit.timeNanos());
+            latenciesNanos.add(link.nowNanos - commit.timeNanos());
             commit.onConfirmed().run();
         }
     }

@@ -69,6 +69,14 @@ class StreamPipelineTest {
     }
 
     @Test
+    void putsCompressibleBatchesIntoOneObjectOnAHealthyStore() {
+        run.compressionRatio = 8;
+        measureOpenLoop(20_000);
+
+        assertThat(run.computeLatencyMs(1)).isLessThan(65);
+    }
+
+    @Test
     void sendsOnePutASecondUnlessAnAcknowledgementWaits() {
         run.acknowledgementsWait = false;
         measureOpenLoop(10_000);
@@ -111,7 +119,7 @@ class StreamPipelineTest {
     @ValueSource(doubles = {6e6, 7e6, 10e6})
     void repeatsOnlyAsMuchAsALimitedLinkCarries(double linkBytesPerSecond) {
         run.setLogNormalLatency(45, 200, 0);
-        run.linkBytesPerSecond = linkBytesPerSecond;
+        run.link.bytesPerSecond = linkBytesPerSecond;
         measureOpenLoop(10_000);
 
         assertThat(run.computeLatencyMs(0.5)).isLessThan(200);
@@ -120,7 +128,7 @@ class StreamPipelineTest {
 
     @Test
     void sendsABacklogToASlowStoreWithoutCopiesOrAStall() {
-        run.linkBytesPerSecond = 200_000;
+        run.link.bytesPerSecond = 200_000;
         for (int index = 0; index < 100; index++) {
             run.commitBatch(100_000, () -> {});
         }

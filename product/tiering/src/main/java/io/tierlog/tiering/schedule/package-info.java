@@ -1,0 +1,4 @@
+@NullMarked
+package io.tierlog.tiering.schedule;
+
+import org.jspecify.annotations.NullMarked;
