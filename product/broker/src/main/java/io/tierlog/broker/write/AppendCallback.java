@@ -1,6 +1,7 @@
 package io.tierlog.broker.write;
 
 import io.tierlog.common.RequestException;
+import io.tierlog.common.WindowLimit;
 import java.util.concurrent.CompletableFuture;
 
 /** Receives the outcome of an append, exactly once. */
@@ -8,6 +9,10 @@ public interface AppendCallback {
     /** Returns whether the time until this callback limits the producer's rate, so that the commit should not be paced. */
     default boolean isRoundTripBound() {
         return false;
+    }
+
+    default WindowLimit getWindowLimit() {
+        return WindowLimit.NONE;
     }
 
     /**

@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.tierlog.broker.routing.ShardLink;
 import io.tierlog.common.PartitionId;
 import io.tierlog.common.RequestException;
+import io.tierlog.common.WindowLimit;
 import io.tierlog.coordinator.participant.TransactionalWrite;
 import io.tierlog.replication.protocol.TickQueue;
 import java.util.ArrayDeque;
@@ -28,6 +29,7 @@ public final class AppendOperation implements Runnable, ValidationScheduler.Task
     private final @Nullable TransactionalWrite transaction;
     private final int sizeBytes;
     private final AppendCallback callback;
+    private final WindowLimit windowLimit;
     private @Nullable ByteBuf batch;
     private long baseOffset;
     private long endOffset;
@@ -62,6 +64,7 @@ public final class AppendOperation implements Runnable, ValidationScheduler.Task
         this.sizeBytes = batch.readableBytes();
         this.isExpedited = callback.isRoundTripBound();
         this.callback = callback;
+        this.windowLimit = callback.getWindowLimit();
     }
 
     @Override
@@ -103,6 +106,10 @@ public final class AppendOperation implements Runnable, ValidationScheduler.Task
     @Override
     public ByteBuf getBatch() {
         return Objects.requireNonNull(batch);
+    }
+
+    WindowLimit getWindowLimit() {
+        return windowLimit;
     }
 
     boolean waitsForIsr() {

@@ -3,12 +3,14 @@ package io.tierlog.broker.write;
 import io.tierlog.broker.partition.ServedPartition;
 import io.tierlog.common.LogPosition;
 import io.tierlog.common.RequestException;
+import io.tierlog.common.WindowLimit;
 import io.tierlog.metadata.StableOffsets;
 import io.tierlog.metadata.TopicLink;
 import io.tierlog.replication.leader.PartitionLeader;
 import io.tierlog.replication.protocol.EpochHistory;
 import io.tierlog.storage.LocalLog;
 import io.tierlog.storage.LogTransactions;
+import io.tierlog.tiering.tail.ExpectedWrites;
 import io.tierlog.tiering.tail.TailCursor;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.common.protocol.Errors;
@@ -181,6 +183,21 @@ public final class PartitionDurability {
         if (!tickRequested && !waiters.isEmpty()) {
             tickRequested = true;
             shardWaits.requestTick(this::onTick);
+        }
+    }
+
+    /** Tells the shard's {@link ExpectedWrites} about the progress of the batch below {@code endOffset}. */
+    void reportWindowLimit(WindowLimit limit, long endOffset, int timeoutMs) {
+        if (limit.equals(WindowLimit.NONE)) {
+            return;
+        }
+        ExpectedWrites expectedWrites = cursor.getExpectedWrites();
+        CompletableFuture<Void> commit = awaitOffset(DurabilityLevel.COMMITTED, endOffset, timeoutMs);
+        if (limit.isSuccessor()) {
+            commit.thenRun(expectedWrites::onSuccessorCommitted);
+        }
+        if (limit.hasSuccessor()) {
+            expectedWrites.addRequest(commit, awaitBucket(endOffset, timeoutMs));
         }
     }
 

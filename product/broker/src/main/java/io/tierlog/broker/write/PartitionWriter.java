@@ -207,6 +207,10 @@ public final class PartitionWriter implements PartitionTransactions.Writer {
         // Without an end offset, it awaits its transaction coordinator or the read or upload of its original.
         if (operation.getEndOffset() > 0) {
             operation.setLogStartOffset(partition.getRemoteLog().logStartOffset());
+            if (waitsForBucket(operation)) {
+                durability.reportWindowLimit(
+                        operation.getWindowLimit(), operation.getEndOffset(), operation.getTimeoutMs());
+            }
             awaitOffset(operation, operation.getEndOffset());
         }
     }

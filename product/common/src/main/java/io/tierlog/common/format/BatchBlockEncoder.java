@@ -1,6 +1,7 @@
 package io.tierlog.common.format;
 
 import io.netty.buffer.ByteBuf;
+import io.tierlog.common.AttemptBackoff;
 
 /** Encodes the blocks of one segment, and compresses them while they shrink. Not thread-safe. */
 public final class BatchBlockEncoder {
@@ -10,7 +11,7 @@ public final class BatchBlockEncoder {
     private static final int MIN_PRECOMPRESSED_BATCH_BYTES = 4096;
 
     private final ZstdCodec codec;
-    private final CompressionBackoff backoff = new CompressionBackoff(1, MAX_SKIPPED_BLOCKS);
+    private final AttemptBackoff backoff = new AttemptBackoff(1, MAX_SKIPPED_BLOCKS);
 
     public BatchBlockEncoder(ZstdCodec codec) {
         this.codec = codec;
@@ -18,7 +19,7 @@ public final class BatchBlockEncoder {
 
     /** Returns the readable batches as a block, which may share their memory. */
     public BatchBlock encodeBlock(ByteBuf batches, long startChecksum) {
-        boolean attemptsCompression = !backoff.skipInput() && !isPrecompressed(batches);
+        boolean attemptsCompression = !backoff.skipAttempt() && !isPrecompressed(batches);
         BatchBlock block = encodeBlock(batches, startChecksum, attemptsCompression);
         if (attemptsCompression) {
             backoff.recordAttempt(block.isCompressed());

@@ -9,6 +9,8 @@ public interface Threads {
     enum Priority {
         /** On the path of an acknowledgement. */
         LIVE,
+        /** On that path too, but computing for milliseconds, so the event loops preempt it. */
+        LIVE_COMPUTATION,
         /** Must keep up with ingest, but no client waits for it: segment writes and uploads. */
         BACKGROUND,
         /** Uses the CPU time that the other priorities leave: cold reads, rebuilds and scrubbing. */

@@ -1,7 +1,7 @@
 package io.tierlog.replication.protocol;
 
 import io.netty.buffer.ByteBuf;
-import io.tierlog.common.format.CompressionBackoff;
+import io.tierlog.common.AttemptBackoff;
 import io.tierlog.common.format.CorruptDataException;
 import io.tierlog.common.format.ZstdCodec;
 
@@ -17,7 +17,7 @@ public final class FrameCompressor {
     static final int SKIPPED_FRAME_COUNT = 16;
 
     private final ZstdCodec codec;
-    private final CompressionBackoff backoff = new CompressionBackoff(SKIPPED_FRAME_COUNT, SKIPPED_FRAME_COUNT);
+    private final AttemptBackoff backoff = new AttemptBackoff(SKIPPED_FRAME_COUNT, SKIPPED_FRAME_COUNT);
 
     public FrameCompressor(ZstdCodec codec) {
         this.codec = codec;
@@ -28,7 +28,7 @@ public final class FrameCompressor {
         if (frame.readableBytes() < MIN_FRAME_BYTES || frame.readableBytes() > MAX_FRAME_BYTES) {
             return frame;
         }
-        if (backoff.skipInput()) {
+        if (backoff.skipAttempt()) {
             return frame;
         }
         ByteBuf compressed = codec.compressBytes(frame);

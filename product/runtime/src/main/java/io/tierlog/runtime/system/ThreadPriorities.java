@@ -45,6 +45,7 @@ public final class ThreadPriorities {
 
     private static final long EVENT_LOOP_TIME_SLICE_NANOS = 300_000;
     private static final long CONNECTION_LOOP_TIME_SLICE_NANOS = 10_000_000;
+    private static final long COMPUTATION_TIME_SLICE_NANOS = 5_000_000;
     private static final long DEFAULT_TIME_SLICE = 0;
 
     private ThreadPriorities() {}
@@ -53,6 +54,7 @@ public final class ThreadPriorities {
     public static void applyPriority(Threads.Priority priority) {
         switch (priority) {
             case LIVE -> setAttributes(0, LIVE_WORKER_TIME_SLICE_NANOS);
+            case LIVE_COMPUTATION -> setAttributes(0, COMPUTATION_TIME_SLICE_NANOS);
             case BACKGROUND -> setAttributes(BACKGROUND_NICE_INCREMENT, DEFAULT_TIME_SLICE);
             case COLD -> setAttributes(COLD_NICE_INCREMENT, DEFAULT_TIME_SLICE);
         }

@@ -7,6 +7,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.tierlog.common.WindowLimit;
 import io.tierlog.common.io.EventLoop;
 import io.tierlog.common.io.Timer;
 import io.tierlog.server.session.ClientSession;
@@ -292,9 +293,10 @@ public final class ClientConnection {
     }
 
     /** Makes the response of {@code exchange}, the last request, subject to pacing. */
-    void startPacing(Exchange exchange, BatchSummary batches) {
+    WindowLimit startPacing(Exchange exchange, BatchSummary batches) {
         exchange.startNanos = shard.getClock().getMonotonicNanos();
         requests.getPacer().recordRequest(batches, requests.getSize(), exchange.startNanos);
+        return requests.getPacer().getWindowLimit();
     }
 
     void recordCompletion(Exchange exchange) {

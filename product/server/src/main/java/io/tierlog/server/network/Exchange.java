@@ -1,5 +1,6 @@
 package io.tierlog.server.network;
 
+import io.tierlog.common.WindowLimit;
 import org.jspecify.annotations.Nullable;
 
 /** One request in flight and its response. Used on the shard of its connection. */
@@ -63,9 +64,9 @@ public abstract class Exchange implements PacedRequest {
     }
 
     /** Lets {@link ResponsePacer} delay the response. Called within {@link #start}, for a write that waits for the bucket. */
-    protected final void enablePacing(BatchSummary batches) {
+    protected final WindowLimit enablePacing(BatchSummary batches) {
         paceable = true;
-        connection.startPacing(this, batches);
+        return connection.startPacing(this, batches);
     }
 
     /** Ends the delay of this response and of those before it, at the latest when this request completes. */

@@ -1,5 +1,6 @@
 package io.tierlog.server.network;
 
+import io.tierlog.common.WindowLimit;
 import java.util.Collection;
 
 /**
@@ -36,23 +37,39 @@ final class ResponsePacer {
     private long lastRequestNanos;
     private long lastResponseNanos;
     private int fullRequestCount;
+
+    /** Bit n is set if the request before the last n came from a backlog: its window was full, and its batches too. */
+    private int limitedRequestBits;
+
+    private int requestsSinceFullWindow = WINDOW_SIZE;
+
     private boolean lastRequestFilledWindow;
     private boolean lastResponseOpenedWindow;
     private boolean hasLargerWindow;
 
     /** Records the start of a request that allows pacing; {@code inFlightCount} includes it. */
     void recordRequest(BatchSummary batches, int inFlightCount, long nowNanos) {
+
+        batchLimit.addBatch(batches.largestBatchBytes(), batches.largestBatchRecordCount());
+        fullRequestCount = batchLimit.isFull(batches.largestBatchBytes(), batches.largestBatchRecordCount())
+                ? Math.min(fullRequestCount + 1, MAX_FULL_REQUEST_COUNT)
+                : 0;
         long intervalNanos = nowNanos - lastRequestNanos;
-        if (intervalNanos >= 0 && intervalNanos <= MAX_SAMPLE_NANOS) {
+        // The size of a request from a backlog does not depend on its interval.
+        if (intervalNanos >= 0 && intervalNanos <= MAX_SAMPLE_NANOS && fullRequestCount == 0) {
             requestGrowth.addRequest(intervalNanos, batches.recordCount(), lastRequestFilledWindow);
         }
         lastRequestNanos = nowNanos;
         lastRequestFilledWindow = inFlightCount == WINDOW_SIZE;
         hasLargerWindow |= inFlightCount > WINDOW_SIZE;
-        batchLimit.addBatch(batches.largestBatchBytes(), batches.largestBatchRecordCount());
-        fullRequestCount = batchLimit.isFull(batches.largestBatchBytes(), batches.largestBatchRecordCount())
-                ? Math.min(fullRequestCount + 1, MAX_FULL_REQUEST_COUNT)
-                : 0;
+        requestsSinceFullWindow = lastRequestFilledWindow ? 0 : Math.min(requestsSinceFullWindow + 1, WINDOW_SIZE);
+        limitedRequestBits = limitedRequestBits << 1
+                | (requestsSinceFullWindow < WINDOW_SIZE && fullRequestCount == MAX_FULL_REQUEST_COUNT ? 1 : 0);
+    }
+
+    /** Describes the last recorded request. */
+    WindowLimit getWindowLimit() {
+        return new WindowLimit((limitedRequestBits >> WINDOW_SIZE & 1) != 0, (limitedRequestBits & 1) != 0);
     }
 
     /** Records the time from the start of a request that allows pacing to its completion. */

@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.tierlog.broker.write.AppendCallback;
 import io.tierlog.common.PartitionId;
 import io.tierlog.common.RequestException;
+import io.tierlog.common.WindowLimit;
 import io.tierlog.common.format.RecordBatches;
 import io.tierlog.metadata.MetadataImage;
 import io.tierlog.metadata.Partition;
@@ -27,6 +28,7 @@ final class PartitionAppend implements AppendCallback {
     private @Nullable ProduceExchange exchange;
     private @Nullable PartitionId partitionId;
     private @Nullable RequestException failure;
+    private WindowLimit windowLimit = WindowLimit.NONE;
     private boolean remoteAckEnabled;
     private long baseOffset = -1;
     private long logAppendTimeMs = -1;
@@ -101,6 +103,15 @@ final class PartitionAppend implements AppendCallback {
         this.logAppendTimeMs = logAppendTimeMs;
         this.logStartOffset = logStartOffset;
         Objects.requireNonNull(exchange).finishAppend(throttleTimeMs);
+    }
+
+    void setWindowLimit(WindowLimit limit) {
+        windowLimit = limit;
+    }
+
+    @Override
+    public WindowLimit getWindowLimit() {
+        return windowLimit;
     }
 
     @Override

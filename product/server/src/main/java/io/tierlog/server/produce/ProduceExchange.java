@@ -3,6 +3,7 @@ package io.tierlog.server.produce;
 import io.netty.buffer.ByteBuf;
 import io.tierlog.common.PartitionId;
 import io.tierlog.common.RequestException;
+import io.tierlog.common.WindowLimit;
 import io.tierlog.common.io.Timer;
 import io.tierlog.coordinator.participant.TransactionalWrite;
 import io.tierlog.metadata.MetadataImage;
@@ -16,7 +17,10 @@ import io.tierlog.server.network.ResponseWriter;
 import io.tierlog.server.session.ClientQuotas;
 import io.tierlog.tiering.schedule.FairAdmission;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.apache.kafka.common.acl.AclOperation;
@@ -117,7 +121,7 @@ public final class ProduceExchange extends Exchange {
                 return;
             }
             if (isPaceable()) {
-                enablePacing(summarizeBatches());
+                assignWindowLimit(enablePacing(summarizeBatches()));
             }
             startAppends(0);
         } else {
@@ -208,6 +212,19 @@ public final class ProduceExchange extends Exchange {
                         waiting::forceAdmission);
         metadata.getEventLoop().handleCompletion(waiting.getAdmission(), _ -> timeout.cancel(), _ -> {});
         continueAfter(waiting.getAdmission(), 0);
+    }
+
+    /** Gives {@code limit} to the last batch for each shard. */
+    private void assignWindowLimit(WindowLimit limit) {
+        if (limit.equals(WindowLimit.NONE)) {
+            return;
+        }
+        Set<Integer> shardIndexes = new HashSet<>();
+        for (PartitionAppend append : appends.reversed()) {
+            if (shardIndexes.add(appender.getShardIndex(Objects.requireNonNull(append.getPartitionId())))) {
+                append.setWindowLimit(limit);
+            }
+        }
     }
 
     private BatchSummary summarizeBatches() {

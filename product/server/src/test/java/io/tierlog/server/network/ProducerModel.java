@@ -7,6 +7,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
 import java.util.Random;
+import java.util.stream.IntStream;
 
 /**
  * One producer's connection to one broker, in virtual time. As in the Java client, a request is sent when the window has a
@@ -106,6 +107,7 @@ final class ProducerModel {
     private final ArrayDeque<Request> brokerRequests = new ArrayDeque<>();
     private Runnable acknowledgementListener = () -> {};
     private double stepFactor = 1;
+    private long measurementStartNanos;
     private long nowNanos;
     private long eventCount;
     private long lingerTimerNanos;
@@ -136,6 +138,15 @@ final class ProducerModel {
     /** Multiplies the rates of {@link #runOpenLoop} by {@code factor} in every second period of {@link #STEP_NANOS}. */
     void setStepFactor(double factor) {
         stepFactor = factor;
+    }
+
+    /** Adds {@code recordCount} records to each partition at {@code timeNanos}, and counts no consumer latency before {@code measuredNanos}. */
+    void addBacklog(long timeNanos, int recordCount, long measuredNanos) {
+        measurementStartNanos = measuredNanos;
+        schedule(
+                timeNanos,
+                () -> partitions.forEach(
+                        partition -> IntStream.range(0, recordCount).forEach(_ -> appendRecord(partition))));
     }
 
     /** Runs threads that each send a record, wait for its acknowledgement and then work for about {@code workMs}. */
@@ -247,7 +258,9 @@ final class ProducerModel {
         }
         long commitNanos = nowNanos + StoreModel.drawNanos(2.5, 7, brokerRandom);
         long deliveryNanos = commitNanos + StoreModel.drawNanos(2.5, 6, brokerRandom);
-        request.creationNanos.forEach(creationNanos -> results.consumer.addLatency(deliveryNanos - creationNanos));
+        request.creationNanos.stream()
+                .filter(creationNanos -> creationNanos >= measurementStartNanos)
+                .forEach(creationNanos -> results.consumer.addLatency(deliveryNanos - creationNanos));
         schedule(store.getConfirmationNanos(commitNanos), () -> {
             request.completionNanos = nowNanos;
             if (pacer != null) {

@@ -2,13 +2,17 @@ package io.tierlog.server.network;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tierlog.common.WindowLimit;
 import io.tierlog.server.network.ProducerModel.Client;
 import io.tierlog.server.network.ProducerModel.Results;
 import io.tierlog.server.network.StoreModel.Latency;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Random;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -44,6 +48,21 @@ class ResponsePacerTest {
         });
 
         assertThat(comparison.paced().consumer.getQuantileMs(0.99)).isLessThan(45);
+    }
+
+    /** The requests of a backlog are full whatever their interval, which says nothing about the producer's growth. */
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3})
+    void resumesPacingAfterABacklog(long seed) {
+        Comparison comparison = comparePacing(Client.JAVA, Latency.STANDARD, seed, model -> {
+            model.addBacklog(
+                    Duration.ofSeconds(10).toNanos(),
+                    1_500,
+                    Duration.ofSeconds(12).toNanos());
+            model.runOpenLoop(createRates(16, 2_500), Duration.ofSeconds(14).toNanos());
+        });
+
+        assertThat(comparison.paced().consumer.getQuantileMs(0.95)).isLessThan(35);
     }
 
     @Test
@@ -132,6 +151,25 @@ class ResponsePacerTest {
             addedNanos += comparison.paced().lastAcknowledgementNanos - comparison.unpaced().lastAcknowledgementNanos;
         }
         assertThat(addedNanos).isNotPositive();
+    }
+
+    @Test
+    void reportsTheRequestsOfABacklogAndTheirSuccessors() {
+        ResponsePacer pacer = new ResponsePacer();
+        List<WindowLimit> limits = new ArrayList<>();
+        for (int index = 0; index < 20; index++) {
+            // Five requests arrive together, and only the first ten are full.
+            pacer.recordRequest(
+                    index < 10 ? new BatchSummary(16, 16_000, 16) : new BatchSummary(2, 2_000, 2),
+                    index % 5 + 1,
+                    index / 5 * 50_000_000L);
+            limits.add(pacer.getWindowLimit());
+        }
+
+        assertThat(IntStream.range(0, 20).filter(index -> limits.get(index).hasSuccessor()))
+                .containsExactly(4, 5, 6, 7, 8, 9);
+        assertThat(IntStream.range(0, 20).filter(index -> limits.get(index).isSuccessor()))
+                .containsExactly(9, 10, 11, 12, 13, 14);
     }
 
     private static double[] createRates(int partitionCount, double recordsPerSecond) {

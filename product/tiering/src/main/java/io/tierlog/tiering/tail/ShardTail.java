@@ -3,6 +3,7 @@ package io.tierlog.tiering.tail;
 import io.tierlog.common.LogPosition;
 import io.tierlog.common.PartitionId;
 import io.tierlog.common.io.EventLoop;
+import io.tierlog.common.io.Futures;
 import io.tierlog.common.io.Worker;
 import io.tierlog.metadata.CommittedLog;
 import io.tierlog.metadata.MetadataImage;
@@ -25,6 +26,7 @@ public final class ShardTail {
     private final TailUploader uploader;
     private final TailResources resources;
     private final SnapshotConfirmations confirmations;
+    private final ExpectedWrites expectedWrites;
     private final Set<TailCursor> cursors = new LinkedHashSet<>();
     private final Set<TailCursor> unpublishedCursors = new LinkedHashSet<>();
 
@@ -41,6 +43,7 @@ public final class ShardTail {
         this.uploader = uploader;
         this.resources = resources;
         this.confirmations = new SnapshotConfirmations(loop, controller, this::resumePublishedCursors);
+        this.expectedWrites = new ExpectedWrites(resources.clock(), loop);
     }
 
     /** Passes each new image, before the changes of single partitions. */
@@ -102,6 +105,10 @@ public final class ShardTail {
         }
     }
 
+    ExpectedWrites getExpectedWrites() {
+        return expectedWrites;
+    }
+
     TailUploader getUploader() {
         return uploader;
     }
@@ -141,6 +148,25 @@ public final class ShardTail {
         }
         return new TailCollection(loop, resources, encoder, queue, maxBytes, this::deferCursor)
                 .collectBlocks(bypassBytes);
+    }
+
+    /**
+     * Like {@link #collectBlocks}, for an object that is written at once. It also waits for the {@link ExpectedWrites}, and
+     * compresses the other batches meanwhile.
+     */
+    CompletableFuture<TailCollection.Result> collectAwaitedBlocks(long maxBytes, boolean urgentOnly) {
+        CompletableFuture<TailCollection.Result> committed = collectBlocks(maxBytes, 0, urgentOnly);
+        CompletableFuture<Boolean> arrival = expectedWrites.awaitSuccessors();
+        if (arrival == null) {
+            expectedWrites.onCollected();
+            return committed;
+        }
+        return arrival.thenCompose(_ -> committed)
+                .thenCompose(first -> Futures.startOn(loop, () -> {
+                            expectedWrites.onCollected();
+                            return collectBlocks(maxBytes - first.sumBatchBytes(), 0, true);
+                        })
+                        .thenApply(first::addDelayedResult));
     }
 
     void confirmBlocks(List<TailCollection.CollectedBlock> blocks) {

@@ -122,6 +122,11 @@ final class StreamPipeline {
         isWriteRequested &= pendingBytes > 0;
     }
 
+    /** The next collection keeps its distance from one that has waited for {@link ExpectedWrites}, and so their rhythm. */
+    void onCollectionDelayed(long nowNanos) {
+        nextUrgentCollectionNanos = Math.max(nextUrgentCollectionNanos, nowNanos + putIntervalNanos * 7 / 8);
+    }
+
     Attempt onEncoded(NextObject object, int sizeBytes, long nowNanos) {
         return window.addWrite(object, sizeBytes, nowNanos);
     }

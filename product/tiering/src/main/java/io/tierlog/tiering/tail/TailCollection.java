@@ -21,13 +21,27 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /** One pass over the cursors of a shard. The shard's event loop only copies batches, in short tasks; workers compress them. */
 final class TailCollection {
     record CollectedBlock(TailCursor cursor, TailBlock block) {}
 
-    /** {@code hasRemainder} means that another pass would find more at once. */
-    record Result(List<CollectedBlock> blocks, boolean hasRemainder) {}
+    /** {@code hasRemainder} means that another pass would find more at once, and {@code isDelayed} that it has waited for {@link ExpectedWrites}. */
+    record Result(List<CollectedBlock> blocks, boolean hasRemainder, boolean isDelayed) {
+        long sumBatchBytes() {
+            return blocks.stream()
+                    .mapToLong(collected -> collected.block().sizeBytes())
+                    .sum();
+        }
+
+        Result addDelayedResult(Result later) {
+            return new Result(
+                    Stream.concat(blocks.stream(), later.blocks.stream()).toList(),
+                    hasRemainder || later.hasRemainder,
+                    true);
+        }
+    }
 
     private record CopiedRange(TailCursor cursor, boolean startsSegment, ByteBuf batches) {}
 
@@ -128,7 +142,8 @@ final class TailCollection {
                                 encodings.stream()
                                         .flatMap(encoding -> encoding.resultNow().stream())
                                         .toList(),
-                                hasRemainder)),
+                                hasRemainder,
+                                false)),
                 result);
     }
 

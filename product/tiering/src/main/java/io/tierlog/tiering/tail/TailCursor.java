@@ -138,6 +138,10 @@ public final class TailCursor {
         }
     }
 
+    public ExpectedWrites getExpectedWrites() {
+        return shard.getExpectedWrites();
+    }
+
     /** Returns why no acknowledgement can wait for the bucket at present, or null. */
     public @Nullable String findStallReason() {
         if (shard.getUploader().getWriteCheck().hasFailed()) {

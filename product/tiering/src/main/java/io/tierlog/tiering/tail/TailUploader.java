@@ -104,7 +104,7 @@ public final class TailUploader {
                 environment.allocator(),
                 codec,
                 threads.createWorker("tail-encoder", encoderCount, Threads.Priority.BACKGROUND),
-                threads.createWorker("tail-urgent", encoderCount, Threads.Priority.LIVE),
+                threads.createWorker("tail-urgent", encoderCount, Threads.Priority.LIVE_COMPUTATION),
                 threads.createWorker("tail-reader", 2, Threads.Priority.BACKGROUND),
                 blockBytes,
                 maxObjectBytes);
@@ -275,7 +275,10 @@ public final class TailUploader {
             collections.put(
                     shard,
                     Futures.startOn(
-                            shard.getLoop(), () -> shard.collectBlocks(shardBytes, bypassBytes, !action.isPeriodic())));
+                            shard.getLoop(),
+                            () -> action.isUrgent() && bypassBytes == 0
+                                    ? shard.collectAwaitedBlocks(shardBytes, !action.isPeriodic())
+                                    : shard.collectBlocks(shardBytes, bypassBytes, !action.isPeriodic())));
         }
         loop.handleCompletion(
                 CompletableFuture.allOf(collections.values().toArray(CompletableFuture<?>[]::new)),
@@ -299,12 +302,16 @@ public final class TailUploader {
         for (var collection : collections.entrySet()) {
             TailCollection.Result result = collection.getValue().resultNow();
             hasRemainder |= result.hasRemainder();
+            batchBytes += result.sumBatchBytes();
             shardBudgets.recordRemainder(shardIndex++, result.hasRemainder());
+            if (result.isDelayed()) {
+                pipeline.onCollectionDelayed(getElapsedNanos());
+            }
             for (CollectedBlock collected : result.blocks()) {
                 pendingBlocks
                         .computeIfAbsent(collection.getKey(), _ -> new ArrayList<>())
                         .add(collected);
-                batchBytes += collected.block().sizeBytes();
+
                 blockBytes += collected.block().encoded().readableBytes();
             }
         }

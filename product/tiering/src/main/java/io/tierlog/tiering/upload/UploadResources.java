@@ -56,7 +56,7 @@ public final class UploadResources {
         Threads threads = environment.threads();
         int threadCount = Math.clamp(threads.getProcessorCount() / 2, 2, 8);
         this.normalWorker = threads.createWorker("upload", threadCount, Threads.Priority.BACKGROUND);
-        this.priorityWorker = threads.createWorker("upload-priority", threadCount, Threads.Priority.LIVE);
+        this.priorityWorker = threads.createWorker("upload-priority", threadCount, Threads.Priority.LIVE_COMPUTATION);
         Metrics metrics = environment.metrics();
         this.segmentCount =
                 metrics.createCounter("tiering_uploaded_segments_total", "Segment objects written to the store.");

@@ -3,6 +3,7 @@ package io.tierlog.simulation.client;
 import io.netty.buffer.Unpooled;
 import io.tierlog.broker.write.AppendCallback;
 import io.tierlog.common.RequestException;
+import io.tierlog.common.WindowLimit;
 import io.tierlog.common.io.Timer;
 import io.tierlog.metadata.Topic;
 import io.tierlog.simulatedio.Simulation;
@@ -149,6 +150,11 @@ public final class SimulatedProducer {
                     @Override
                     public boolean isRoundTripBound() {
                         return producerId % 2 == 0;
+                    }
+
+                    @Override
+                    public WindowLimit getWindowLimit() {
+                        return producerId % 3 == 0 ? new WindowLimit(true, true) : WindowLimit.NONE;
                     }
 
                     @Override

@@ -1,4 +1,4 @@
-package io.tierlog.common.format;
+package io.tierlog.common;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -6,15 +6,15 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-class CompressionBackoffTest {
+class AttemptBackoffTest {
     @Test
     void doublesTheSkipCountUpToTheMaximumAndResetsItAfterASuccess() {
-        CompressionBackoff backoff = new CompressionBackoff(1, 4);
+        AttemptBackoff backoff = new AttemptBackoff(1, 4);
         List<Integer> skipCounts = new ArrayList<>();
-        for (boolean hasShrunk : List.of(false, false, false, false, true, false)) {
-            backoff.recordAttempt(hasShrunk);
+        for (boolean hasSucceeded : List.of(false, false, false, false, true, false)) {
+            backoff.recordAttempt(hasSucceeded);
             int skipCount = 0;
-            while (backoff.skipInput()) {
+            while (backoff.skipAttempt()) {
                 skipCount++;
             }
             skipCounts.add(skipCount);
