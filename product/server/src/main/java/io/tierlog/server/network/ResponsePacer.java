@@ -56,7 +56,7 @@ final class ResponsePacer {
                 : 0;
         long intervalNanos = nowNanos - lastRequestNanos;
         // The size of a request from a backlog does not depend on its interval.
-        if (intervalNanos >= 0 && intervalNanos <= MAX_SAMPLE_NANOS && fullRequestCount == 0) {
+        if (intervalNanos >= 0 && intervalNanos <= MAX_SAMPLE_NANOS && fullRequestCount < MAX_FULL_REQUEST_COUNT) {
             requestGrowth.addRequest(intervalNanos, batches.recordCount(), lastRequestFilledWindow);
         }
         lastRequestNanos = nowNanos;

@@ -27,6 +27,8 @@ public final class ExpectedWrites {
     /** Each sample moves {@link #medianUploadNanos} by one of this many parts. */
     private static final int MEDIAN_STEP_COUNT = 128;
 
+    private static final int DEVIATION_SAMPLE_COUNT = 128;
+
     /** A request that will have a successor. */
     private static final class Request {
         private final CompletableFuture<?> commit;
@@ -40,13 +42,16 @@ public final class ExpectedWrites {
     private final Clock clock;
     private final EventLoop loop;
 
-    /** The successors of a distant producer never arrive in time, and a variable store defeats the lookahead. */
+    /** The successors of a distant producer never arrive in time. */
     private final AttemptBackoff backoff = new AttemptBackoff(1, MAX_SKIPPED_WAIT_COUNT);
 
     private final Set<Request> unacknowledgedRequests = new LinkedHashSet<>();
 
     /** From the collection of a request to its acknowledgement; 0 without a sample. */
     private long medianUploadNanos;
+
+    /** The mean distance from that median. */
+    private long uploadDeviationNanos;
 
     /** The successors of acknowledged requests. */
     private int expectedCount;
@@ -112,7 +117,8 @@ public final class ExpectedWrites {
                 }
             }
         }
-        if (successorCount == 0 || backoff.skipAttempt()) {
+        // On a variable store, a wait would delay the object that repeats a slow PUT.
+        if (successorCount == 0 || uploadDeviationNanos > LOOKAHEAD_NANOS || backoff.skipAttempt()) {
             return null;
         }
         CompletableFuture<Boolean> result = new CompletableFuture<>();
@@ -136,6 +142,8 @@ public final class ExpectedWrites {
                     ? uploadNanos
                     : medianUploadNanos
                             + Long.signum(uploadNanos - medianUploadNanos) * medianUploadNanos / MEDIAN_STEP_COUNT;
+            long distanceNanos = Math.min(Math.abs(uploadNanos - medianUploadNanos), 4 * LOOKAHEAD_NANOS);
+            uploadDeviationNanos += (distanceNanos - uploadDeviationNanos) / DEVIATION_SAMPLE_COUNT;
         }
     }
 

@@ -8,6 +8,8 @@ import io.tierlog.simulatedio.Simulation;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** All times are virtual. */
 class ExpectedWritesTest {
@@ -87,6 +89,18 @@ class ExpectedWritesTest {
         runStep(1, writes::onSuccessorCommitted);
 
         assertThat(arrival).isCompletedWithValue(true);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"34, 38, true", "20, 80, false"})
+    void waitsOnlyOnASteadyStore(int fastUploadMs, int slowUploadMs, boolean isWaitExpected) {
+        for (int index = 0; index < 200; index++) {
+            CompletableFuture<Void> acknowledgement = collectRequest();
+            runStep(index % 2 == 0 ? fastUploadMs : slowUploadMs, () -> {});
+            runStep(1, () -> acknowledgement.complete(null));
+        }
+
+        assertThat(startWait()).isEqualTo(isWaitExpected);
     }
 
     @Test
