@@ -179,7 +179,9 @@ final class PutWindow {
         }
         scheduler.recordSent(sizeBytes, write.blockBytes, containedBytes - write.blockBytes, nowNanos);
         Attempt attempt = startAttempt(write, nowNanos);
-        write.earlyHedgeNanos = latencies.hasDistribution() ? nowNanos + latencies.computeLateNanos() : Long.MAX_VALUE;
+        write.earlyHedgeNanos = write.isAwaited && latencies.hasDistribution()
+                ? nowNanos + latencies.computeLateNanos()
+                : Long.MAX_VALUE;
         return attempt;
     }
 

@@ -86,6 +86,20 @@ class StreamPipelineTest {
     }
 
     @Test
+    void hedgesNoLargeObjectEarlyThatNoAcknowledgementWaitsFor() {
+        measureOpenLoop(10_000);
+        run.acknowledgementsWait = false;
+        run.latencyMs = () -> 150;
+        run.runFor(Duration.ofSeconds(2));
+        run.resetMeasurements();
+
+        run.runFor(Duration.ofSeconds(20));
+
+        assertThat(run.sentBytes).isPositive();
+        assertThat(run.redundantBytes).isZero();
+    }
+
+    @Test
     void hidesPutsOfOneSecond() {
         run.latencyMs = () -> run.random.nextInt(100) == 0 ? 1_030 : 30;
         measureOpenLoop(10_000);
