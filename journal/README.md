@@ -95,6 +95,7 @@ Each file records one design decision or measurement: the problem, every option 
 
 ## Measurements and reviews
 
+- [expected-writes](expected-writes.md): A tail object waits for the next requests of a producer whose window limits its rate.
 - [write-path-tuning](write-path-tuning.md): Twelve small changes to the write path, of which none was adopted.
 - [write-path-check](write-path-check.md): An independent check of the write path, rolling upgrades and links.
 - [write-path-measurements](write-path-measurements.md): The write path of 0.3.0 against 0.2.0 and Kafka, with every run.

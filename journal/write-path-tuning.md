@@ -2,7 +2,8 @@
 
 With [reads above the stored end](reads-above-the-stored-end.md), the [pipelined stream](pipelined-tail-stream.md) and
 [reply pacing](reply-pacing.md) in place, the `stock` workload still missed its targets. Twelve small changes were tried.
-**None was adopted**: two features proved necessary, one bug was confirmed, and the other differences are within the noise.
+None was adopted: two features proved necessary, one bug was confirmed, and the other differences are within the noise.
+The limit on the fixed store proved to be [the rhythm of the PUTs](expected-writes.md).
 
 ## Method
 
@@ -47,11 +48,3 @@ and in every step the last window was slower than the first.
 - **Thread priorities and shorter intervals changed nothing** that two steps can show.
 - **A cold cluster that starts at a high rate falls behind** and needs more than the warm-up to catch up: the first steps have p99s
   of 8 and 11 s. A producer whose window is full has little capacity above its rate.
-
-## Left to try
-
-- The constant pacing interval (q) is simpler than the rule in the product, and had the two lowest p99s on the fixed store. It
-  needs three alternating runs, and a test with producers that flush.
-- At 110,000 on the fixed store the backlog grows although the brokers use only 3.5 to 4 of their cores. The likely limit is the
-  producers' window: five full requests per round trip of about 80 ms, of which the PUT is 36. If so, only a shorter round trip
-  raises the rate, and the largest part that the broker controls is the wait for the next PUT, up to 20 ms at 50 PUTs per second.

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The writes that are on their way to one shard. A producer whose window and batches are full sends a successor at once for each
  * acknowledgement. If the successors just miss a tail object, its round trip grows by a whole interval between PUTs, and its rate
- * falls in proportion; so a collection waits for them. Owned by the shard's event loop. See journal/write-path-tuning.md.
+ * falls in proportion; so a collection waits for them. Owned by the shard's event loop. See journal/expected-writes.md.
  */
 public final class ExpectedWrites {
     /** From an acknowledgement to the commit of its successor. A longer wait would cost as much as the next object. */
