@@ -205,7 +205,8 @@ class SystemEnvironmentTest extends EnvironmentContract {
                     .submit(SystemEnvironmentTest::readNiceValue)
                     .get());
         }
-        assertThat(niceValues).containsExactly(baseValue, Math.min(19, baseValue + 6), Math.min(19, baseValue + 10));
+        assertThat(niceValues)
+                .containsExactly(baseValue, baseValue, Math.min(19, baseValue + 6), Math.min(19, baseValue + 10));
     }
 
     @Override
