@@ -280,9 +280,6 @@ public final class UploadScheduler {
                     (long) (batchBytesPerSecond * (tailPacer.computeWindowSeconds() + COMMIT_NANOS / 1e9)),
                     limitExpiryNanos);
         }
-        if (nowNanos < segmentPriorityEndNanos) {
-            spareBytesPerSecond = Double.POSITIVE_INFINITY;
-        }
         double reservedBytesPerSecond =
                 Math.max(MIN_SEGMENT_BYTES_PER_SECOND, computeSegmentRatio(nowNanos) * tailBytesPerSecond);
         segmentPacer.setRate(Math.max(spareBytesPerSecond, reservedBytesPerSecond), limitExpiryNanos, nowNanos);

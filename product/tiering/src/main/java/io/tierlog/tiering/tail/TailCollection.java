@@ -50,7 +50,6 @@ final class TailCollection {
     /** Smaller blocks would compress badly. */
     private static final int MIN_RANGE_BYTES = 32 << 10;
 
-    private static final int MIN_SEGMENT_RUN_BYTES = 128 << 10;
     private static final int BLOCKS_PER_TASK = 2;
     private static final int BLOCKS_PER_DISK_READ = 4;
 
@@ -154,14 +153,6 @@ final class TailCollection {
         LocalSegment segment = log.findSegment(offset);
         if (segment == null) {
             // After a restore, the remote chain ends below the log until the evicted segments are attached.
-            return;
-        }
-        if (estimateBacklogBytes(cursor) > MIN_SEGMENT_RUN_BYTES) {
-            // Trial: a large run is uploaded only once, as a segment, for which its acknowledgements wait.
-            cursor.prioritizeSegments();
-            if (!segment.isClosed()) {
-                cursor.closeSegment();
-            }
             return;
         }
         boolean startsSegment = offset == segment.getStartOffset();
