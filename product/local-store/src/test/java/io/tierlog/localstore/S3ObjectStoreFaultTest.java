@@ -16,6 +16,7 @@ import io.tierlog.objectstore.ObjectStore.MultipartUpload;
 import io.tierlog.objectstore.ObjectStore.UploadedPart;
 import io.tierlog.objectstore.ObjectStoreException;
 import io.tierlog.objectstore.ObjectStoreException.Reason;
+import io.tierlog.objectstore.UploadPacer;
 import io.tierlog.objectstore.s3.S3Clients;
 import io.tierlog.objectstore.s3.S3Config;
 import io.tierlog.objectstore.s3.S3ObjectStore;
@@ -31,6 +32,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -82,6 +84,30 @@ class S3ObjectStoreFaultTest {
         assertThat(metrics.getValue("store_requests_total")).isEqualTo(2);
         assertThat(metrics.getValue("store_uploaded_bytes_total")).isEqualTo(content.length);
         assertThat(metrics.getValue("store_downloaded_bytes_total")).isEqualTo(1000);
+        assertThat(metrics.getValue("store_errors_total")).isZero();
+    }
+
+    @Test
+    void sendsAPacedBodyAndWritesNothingOfAnAbandonedOne() {
+        AtomicInteger callCount = new AtomicInteger();
+        assertThat(store.putObject(
+                                KEY,
+                                ByteBuffer.wrap(content),
+                                _ -> callCount.incrementAndGet() > 5 ? UploadPacer.ABANDON : 0)
+                        .handle((_, error) -> ObjectStoreException.hasReason(error.getCause(), Reason.NOT_SENT))
+                        .join())
+                .isTrue();
+        assertThat(store.listObjects("", null).join().objects()).isEmpty();
+
+        AtomicInteger reservedBytes = new AtomicInteger();
+        store.putObject(KEY, ByteBuffer.wrap(content), sizeBytes -> {
+                    boolean waits = callCount.incrementAndGet() % 2 == 0;
+                    reservedBytes.addAndGet(waits ? 0 : sizeBytes);
+                    return waits ? 1_000 : 0;
+                })
+                .join();
+        assertThat(directory.resolve(BUCKET).resolve(KEY)).hasBinaryContent(content);
+        assertThat(reservedBytes).hasValue(content.length);
         assertThat(metrics.getValue("store_errors_total")).isZero();
     }
 

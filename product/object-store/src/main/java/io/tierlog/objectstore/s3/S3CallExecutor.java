@@ -71,6 +71,7 @@ final class S3CallExecutor implements AutoCloseable {
     private final LongAdder errorCount;
     private final LongAdder throttledCount;
     private final LongAdder timeoutCount;
+    private final LongAdder replacedConnectionCount;
     private final LongAdder inFlightCount = new LongAdder();
 
     private final TransferTimeouts uploadTimeouts;
@@ -89,6 +90,9 @@ final class S3CallExecutor implements AutoCloseable {
         errorCount = metrics.createCounter("store_errors_total", "Failed object store calls.");
         throttledCount = metrics.createCounter("store_throttled_total", "Object store calls that were throttled.");
         timeoutCount = metrics.createCounter("store_timeouts_total", "Object store calls that timed out.");
+        replacedConnectionCount = metrics.createCounter(
+                "store_replaced_connections_total",
+                "Connections to the object store that were closed after a slow PUT.");
         metrics.registerGauge("store_requests_in_flight", "Object store calls in flight.", inFlightCount::doubleValue);
         // The metric exists before the first call.
         getCallDurations("PutObject");
@@ -164,6 +168,26 @@ final class S3CallExecutor implements AutoCloseable {
                                         .partNumber(1)
                                         .overrideConfiguration(timeout),
                                 RequestBody.empty()));
+    }
+
+    /**
+     * Closes the connection of the call that has just returned, so that a later one opens another, perhaps to another address. The SDK
+     * offers no access to it, but its pool hands out the last released connection first, unless a concurrent call takes that.
+     */
+    void closeLastConnection(String key) {
+        String bucket = config.store().bucket();
+        replacedConnectionCount.increment();
+        try {
+            var _ = executor.submit(() -> isAnswered(
+                    config.baseTimeout(),
+                    (client, timeout) -> client.headObject(request -> request.bucket(bucket)
+                            .key(key)
+                            .overrideConfiguration(timeout.toBuilder()
+                                    .putHeader("Connection", "close")
+                                    .build()))));
+        } catch (RejectedExecutionException _) {
+            // The client is closed, and so are its connections.
+        }
     }
 
     private boolean isAnswered(Duration timeout, Call<?> probe) throws IOException {

@@ -34,6 +34,9 @@ public final class S3Clients {
     /** Shorter than the idle timeouts of the services (20 s on Amazon S3), so that pooled connections are open. */
     private static final Duration MAX_CONNECTION_IDLE_TIME = Duration.ofSeconds(10);
 
+    /** A new connection resolves the endpoint again, so busy connections spread over its addresses. */
+    private static final Duration MAX_CONNECTION_AGE = Duration.ofMinutes(5);
+
     private S3Clients() {}
 
     public static S3Client createClient(S3Config config) {
@@ -50,6 +53,7 @@ public final class S3Clients {
                         .tlsTrustManagersProvider(trustManagers)
                         .connectionTimeout(CONNECT_TIMEOUT)
                         .connectionMaxIdleTime(MAX_CONNECTION_IDLE_TIME)
+                        .connectionTimeToLive(MAX_CONNECTION_AGE)
                         .socketTimeout(socketTimeout))
                 // Uploads carry a precomputed CRC32C, and the object format has its own checksums for ranged reads.
                 .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)

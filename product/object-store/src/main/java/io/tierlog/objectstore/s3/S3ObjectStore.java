@@ -53,6 +53,7 @@ public final class S3ObjectStore implements ObjectStore {
     private final S3Config config;
     private final String bucket;
     private final S3CallExecutor executor;
+    private final SlowPutDetector slowPuts = new SlowPutDetector();
     private final LongAdder uploadedBytes;
     private final LongAdder downloadedBytes;
 
@@ -360,6 +361,7 @@ public final class S3ObjectStore implements ObjectStore {
             var override = ifNoneMatch == null || body.remaining() > MAX_CONTENDED_BODY_BYTES
                     ? timeout
                     : timeout.toBuilder().putHeader("Connection", "close").build();
+            long startNanos = System.nanoTime();
             try {
                 var response = client.putObject(
                         request -> request.bucket(bucket)
@@ -378,6 +380,11 @@ public final class S3ObjectStore implements ObjectStore {
                 throw failure;
             }
             uploadedBytes.add(body.remaining());
+            if (ifNoneMatch != null
+                    && body.remaining() > MAX_CONTENDED_BODY_BYTES
+                    && slowPuts.recordPut(body.remaining(), System.nanoTime() - startNanos)) {
+                executor.closeLastConnection(key);
+            }
             return true;
         };
         // Acknowledgements and elections wait for the small conditional PUTs, so a lost one must not be awaited for

@@ -17,6 +17,7 @@ public record Slowdown(Cause cause, @Nullable Integer followerId, boolean severe
         STEAL,
         DISK,
         STORE,
+        STORE_BANDWIDTH,
         PUT_WAIT,
         FOLLOWER,
         APPEND,

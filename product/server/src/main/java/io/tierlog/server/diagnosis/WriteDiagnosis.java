@@ -7,6 +7,7 @@ import io.tierlog.replication.leader.LastFollowerSampler;
 import io.tierlog.server.diagnosis.Period.Durations;
 import io.tierlog.server.diagnosis.Slowdown.Cause;
 import io.tierlog.server.network.LimitedProducer;
+import io.tierlog.tiering.schedule.UploadGate;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -149,7 +150,14 @@ final class WriteDiagnosis {
                 lacksCpu ? SEVERE : SLOW_PUT,
                 "waits for a slow store: the PUTs of its tail objects take",
                 "Check the store's latency, its throttling (tierlog_store_throttled_total) and the bandwidth to it. Writes with acks=all wait for these PUTs, unless their topic has remote.ack.enable=false.");
-        if (!isStoreSlow && !lacksCpu) {
+        boolean isStoreLimited = checkDurations(
+                Cause.STORE_BANDWIDTH,
+                null,
+                selectHistogram(UploadGate.ADMISSION_WAIT_METRIC),
+                SLOW_COMMIT,
+                "throttles its heaviest producers, because the store takes less than they offer: their requests wait for",
+                "Give the store, or the network to it, more bandwidth, or compress the records. tierlog_store_tail_limit_bytes_per_second is what it takes.");
+        if (!isStoreSlow && !isStoreLimited && !lacksCpu) {
             checkDurations(
                     Cause.PUT_WAIT,
                     null,

@@ -57,6 +57,7 @@ class WriteDiagnosisTest {
     @CsvSource({
         "'produce_stage_seconds{stage=\"put\"}', 300, STORE, false",
         "'produce_stage_seconds{stage=\"put\"}', 13600, STORE, true",
+        "store_admission_wait_seconds, 1500, STORE_BANDWIDTH, true",
         "'produce_stage_seconds{stage=\"put_wait\"}', 400, PUT_WAIT, false",
         "wal_sync_seconds, 60, DISK, false",
         "shard_run_queue_seconds, 800, CPU, false",

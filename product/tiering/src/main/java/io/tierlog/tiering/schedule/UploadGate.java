@@ -1,5 +1,6 @@
 package io.tierlog.tiering.schedule;
 
+import io.tierlog.common.Histogram;
 import io.tierlog.common.Metrics;
 import io.tierlog.common.io.Clock;
 import io.tierlog.common.io.EventLoop;
@@ -10,13 +11,14 @@ import io.tierlog.tiering.schedule.SegmentPacer.Transfer;
 import io.tierlog.tiering.schedule.UploadScheduler.TailLimit;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.LongAdder;
 import java.util.function.DoubleSupplier;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Applies the limits of one broker's {@link UploadScheduler} to its segment uploads and its producers. Thread-safe. */
 public final class UploadGate {
+    public static final String ADMISSION_WAIT_METRIC = "store_admission_wait_seconds";
+
     private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
 
     private final Clock clock;
@@ -27,15 +29,15 @@ public final class UploadGate {
     /** Held by the request that starts next, so that partitions take turns. */
     private final FairBudget.Share nextStart = FairBudget.createUndivided(1, 1);
 
-    private final LongAdder delayedRequestCount;
+    private final Histogram admissionWaits;
 
     public UploadGate(Clock clock, Metrics metrics, DoubleSupplier diskPressure) {
         this.clock = clock;
         this.originNanos = clock.getMonotonicNanos();
         this.scheduler = new UploadScheduler(diskPressure, clock::getWallClockMillis);
-        this.delayedRequestCount = metrics.createCounter(
-                "store_delayed_requests_total",
-                "Produce requests that waited for their share of the store's bandwidth.");
+        this.admissionWaits = metrics.createHistogram(
+                ADMISSION_WAIT_METRIC,
+                "Time that Produce requests waited for their share of a limited store, if they did.");
         metrics.registerGauge(
                 "store_tail_limit_bytes_per_second",
                 "The rate of batches that the store takes from this broker while more is offered; otherwise 0.",
@@ -66,7 +68,8 @@ public final class UploadGate {
         }
         FairAdmission.Ticket ticket = admission.requestAdmission(clientKey, sizeBytes, limit);
         if (!ticket.getAdmission().isDone()) {
-            delayedRequestCount.increment();
+            long startNanos = getElapsedNanos();
+            var _ = ticket.getAdmission().thenRun(() -> admissionWaits.recordDuration(getElapsedNanos() - startNanos));
         }
         return ticket;
     }
