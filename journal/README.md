@@ -42,6 +42,7 @@ Each file records one design decision or measurement: the problem, every option 
 
 - [object-format](object-format.md): A segment object is a sequence of checksummed zstd chunks with a footer.
 - [tail-objects](tail-objects.md): Each broker writes one stream of objects with the records that no segment object has yet. Its single unconfirmed key is **superseded** by pipelined-tail-stream.
+- [upload-scheduler](upload-scheduler.md): On a limited store, tail objects go first and the heaviest clients are throttled. Uploading large runs only once lost.
 - [pipelined-tail-stream](pipelined-tail-stream.md): Up to 16 PUTs are in flight, later objects repeat the blocks of slow ones, and a seal takes a whole window.
 - [catalog](catalog.md): Manifest pages hold the old entries, so no process has the whole catalog.
 - [cold-reads](cold-reads.md): Read-ahead by offsets, with one memory budget and one fair queue.

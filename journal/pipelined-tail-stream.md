@@ -85,7 +85,7 @@ With 1% or 5% of the store's requests one second late, the same load had an ackn
 
 ## What failed
 
-- **Repeating until PUTs queue.** The first version repeated unless the fastest of the last 8 PUTs was 40 ms slower than usual. The signal came after the load had tripled: 776/1,901 ms on the 7 MB/s link, and 381/1,127 at 10 MB/s. `SpareBandwidth` now raises a byte rate in steps of 5%.
+- **Repeating until PUTs queue.** The first version repeated unless the fastest of the last 8 PUTs was 40 ms slower than usual. The signal came after the load had tripled: 776/1,901 ms on the 7 MB/s link, and 381/1,127 at 10 MB/s. `SpareBandwidth` then raised a byte rate in steps of 5%; the [upload scheduler](upload-scheduler.md) has replaced that rule.
   Steps of 10% with cuts of 30% were slightly worse on every limited link.
 - **A threshold of 20 ms instead of 30** takes the standard store's own variation for a queue: a p99 of 195 instead of 151 ms with 50% correlation.
 - **A smaller window while PUTs queue**, instead of spacing the keys, oscillated: 139/520 ms on the 7 MB/s link. With neither, and the following change, the 200 kB/s link had 1,397/2,648 ms.

@@ -124,8 +124,8 @@ final class TailPacer {
         gain = 1 + PROPORTIONAL_GAIN_PER_SECOND * errorSeconds;
         meanQueueNanos += (Math.min(queueNanos, 2 * targetQueueNanos) - meanQueueNanos) / 3;
         boolean isEmpty = meanQueueNanos < targetQueueNanos / 2.0;
-        emptyPeriodCount =
-                meanQueueNanos > 0.75 * targetQueueNanos || !hadBacklog ? 0 : emptyPeriodCount + (isEmpty ? 1 : 0);
+        boolean isBelowTarget = meanQueueNanos < 0.75 * targetQueueNanos;
+        emptyPeriodCount = !isBelowTarget || !hadBacklog ? 0 : emptyPeriodCount + (isEmpty ? 1 : 0);
         if (isExcessive) {
             shareBytesPerSecond =
                     Math.clamp(confirmedBytesPerSecond, shareBytesPerSecond * decreaseFactor, shareBytesPerSecond);
@@ -137,8 +137,9 @@ final class TailPacer {
         detectLatency(period, isExcessive, nowNanos);
         boolean wasUsed = isExcessive || (hadBacklog && confirmedBytesPerSecond > shareBytesPerSecond / 4);
         // A queue may be that of another broker, to which this one must not add bursts or optional uploads.
-        unusedNanos =
-                wasUsed ? 0 : Math.max(0, unusedNanos + (isEmpty ? period.durationNanos() : -period.durationNanos()));
+        unusedNanos = wasUsed
+                ? 0
+                : Math.max(0, unusedNanos + (isBelowTarget ? period.durationNanos() : -period.durationNanos()));
         // After a long limit, the lack of a backlog may only mean that the clients are pausing.
         return unusedNanos < Math.min(MIN_UNUSED_NANOS + (nowNanos - startNanos) / 8, 4 * MIN_UNUSED_NANOS);
     }

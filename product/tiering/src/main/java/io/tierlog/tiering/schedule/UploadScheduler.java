@@ -44,6 +44,7 @@ public final class UploadScheduler {
     /** Once segments have waited for this long without a break, they also get the bandwidth of redundant bytes. */
     private static final long MAX_SEGMENT_DELAY_NANOS = Duration.ofSeconds(10).toNanos();
 
+    private static final long MAX_REDUNDANCY_QUEUE_NANOS = Duration.ofMillis(35).toNanos();
     private static final long SEGMENT_PRIORITY_NANOS = Duration.ofSeconds(5).toNanos();
 
     /** The rate of the segments relative to that of the tail. At 1, the backlog on the disks stays constant. */
@@ -66,6 +67,7 @@ public final class UploadScheduler {
     private long expiryNanos;
     private volatile long segmentPriorityEndNanos;
     private long segmentDelayNanos;
+    private long meanQueueNanos;
     private int overloadPeriodCount;
     private double tailBytesPerSecond;
     private double confirmedBytesPerSecond;
@@ -145,6 +147,12 @@ public final class UploadScheduler {
     /** Returns whether {@code sizeBytes} may be sent now although they are redundant. */
     public boolean admitsRedundantBytes(long sizeBytes, long nowNanos) {
         if (tailPacer != null || segmentDelayNanos > MAX_SEGMENT_DELAY_NANOS) {
+            return false;
+        }
+        // On a store that has shown a limit, they add to a standing queue, and so lengthen what they are meant to
+        // shorten.
+        if (Double.isFinite(spare.getBytesPerSecond())
+                && meanQueueNanos > MAX_REDUNDANCY_QUEUE_NANOS + estimateTransferNanos(tailBytesPerSecond)) {
             return false;
         }
         boolean isAdmitted =
@@ -229,6 +237,7 @@ public final class UploadScheduler {
                 tailBytesPerSecond += (period.computeRate(requiredBytes) - tailBytesPerSecond) / 4;
             }
             confirmedBytesPerSecond += (period.computeRate(period.confirmedBytes()) - confirmedBytesPerSecond) / 4;
+            meanQueueNanos += (period.delayNanos() - estimator.getBaseNanos() - meanQueueNanos) / 2;
             spare.recordPeriod(
                     period,
                     tailBytesPerSecond,
