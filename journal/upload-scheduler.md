@@ -59,6 +59,7 @@ Segments now share that budget, and its thresholds must be so high that false al
 | Objects of at most 40 ms of the recent rate after any queue | No gain at 120%, and worse on the correlated store. It did not break up the bursts of producers whose five requests are confirmed together |
 | A size limit in compressed bytes, applied to uncompressed batches and divided among the shards | A healthy store's consumer p99 rose from 43 ms to between 350 and 690 at 90,000 records/s. The model had one shard and no compression |
 | Admitting a request at its timeout, with a throttle time that grows with its client's share | With 40 heavy clients, requests took 45 to 87 s: all clients resumed together |
+| Counting every wait for an earlier key as a queue, and pauses of up to 100 s | At full size, one of twelve store servers stalled for 20 s. 26 brokers cut their tails to between 2.5 and 9 of 33 MB/s, and gateways then paused for up to 100 s. Overtaken keys no longer count, and a pause is at most a quarter of the limit's duration. In virtual time, the tail is then paced for 5% of such a stall instead of 32% |
 | Pausing clients whenever the queue is long | Four clients left the store idle: 14% acknowledged at a limit of 30%. Pauses now need six waiting clients |
 
 ## Uploading less
@@ -83,5 +84,5 @@ It wins only once the disks are half full, by a third, and its segments are 500 
 - **A limit for each broker, just above its ingest,** leaves little to absorb bursts; see the first table.
 - A small client that writes to the partitions of a heavy one waits behind their backlog, which is the window and one request.
 - A broker for which no acknowledgement waits has no signal, so its segments do not yield to other brokers' tails.
-- With so many heavy clients that their requests in flight take over 30 s of the store's rate, some time out: in virtual time with 20 clients of 5 MB on 2.7 MB/s, but not with 16.
+- With so many heavy clients that their requests in flight take over 30 s of the store's rate, some time out: in virtual time with 16 clients of 5 MB on 2.7 MB/s, but not with 12.
 - Brokers whose wall clocks differ by over 150 ms do not empty a shared queue together. That was not simulated.

@@ -30,8 +30,8 @@ public final class FairAdmission {
     /** Long pauses of fewer clients would leave the store idle. */
     private static final int MIN_PAUSED_QUEUE_LENGTH = 6;
 
-    /** The other requests in flight of a client that has one waiting. */
-    private static final int IN_FLIGHT_COUNT = 4;
+    /** The mean number of further requests in flight of a client that has one waiting. */
+    private static final int IN_FLIGHT_COUNT = 2;
 
     /** One request, from its arrival until {@link #finishRequest}. */
     public final class Ticket {
@@ -118,7 +118,7 @@ public final class FairAdmission {
     private final TreeSet<Ticket> waitingTickets =
             new TreeSet<>(Comparator.<Ticket>comparingDouble(ticket -> ticket.virtualFinishBytes)
                     .thenComparingLong(ticket -> ticket.sequence));
-    private TailLimit limit = new TailLimit(1, 0, 0);
+    private TailLimit limit = new TailLimit(1, 0, 0, 0);
     private long admittedBytes;
 
     /** A request counts until its last batch is stored, so the window grows by the size of one that was above its share. */
@@ -167,10 +167,15 @@ public final class FairAdmission {
                             resumeNanos,
                             nowNanos + (long) ((admittedBytes + IN_FLIGHT_COUNT * waitingBytes) * nanosPerByte))
                     + (long) (PAUSE_FACTOR * client.excessBytes * nanosPerByte);
-            resumeNanos = Math.min(resumeNanos, nowNanos + MAX_THROTTLE_NANOS);
+            resumeNanos = Math.min(resumeNanos, nowNanos + computeMaxThrottleNanos());
             client.throttleEndNanos = resumeNanos;
             client.excessBytes = 0;
         }
+    }
+
+    /** A client cannot be told that the limit has ended, so its pause is short unless the limit has lasted long. */
+    private long computeMaxThrottleNanos() {
+        return Math.min(MAX_THROTTLE_NANOS, (clock.getAsLong() - limit.startNanos()) / 4);
     }
 
     private void removeIdleClients() {
@@ -185,8 +190,8 @@ public final class FairAdmission {
 
     /** Returns how long {@code sizeBytes} take if the waiting clients share the rate. */
     private long computeShareNanos(double sizeBytes) {
-        return (long)
-                Math.min((double) MAX_THROTTLE_NANOS, 1e9 * sizeBytes * waitingTickets.size() / limit.bytesPerSecond());
+        return (long) Math.min(
+                (double) computeMaxThrottleNanos(), 1e9 * sizeBytes * waitingTickets.size() / limit.bytesPerSecond());
     }
 
     private boolean fitsShare(Ticket ticket) {

@@ -63,6 +63,10 @@ final class TailPacer {
         bucket.setRate(gain * shareBytesPerSecond, MIN_BURST_SECONDS, nowNanos);
     }
 
+    long getStartNanos() {
+        return startNanos;
+    }
+
     double getBytesPerSecond() {
         return shareBytesPerSecond;
     }

@@ -22,7 +22,7 @@ public final class UploadScheduler {
      *
      * @param windowBytes how many bytes must wait for the bucket to use that rate
      */
-    public record TailLimit(double bytesPerSecond, long windowBytes, long expiryNanos) {}
+    public record TailLimit(double bytesPerSecond, long windowBytes, long startNanos, long expiryNanos) {}
 
     /** Without an awaited confirmation for this long, uploads delay no acknowledgement. Limits then end. */
     private static final long EXPIRY_NANOS = Duration.ofSeconds(10).toNanos();
@@ -30,6 +30,7 @@ public final class UploadScheduler {
     /** They last this much longer while an awaited key is unconfirmed. */
     private static final long STALL_NANOS = Duration.ofSeconds(20).toNanos();
 
+    private static final long STALLED_PUT_NANOS = Duration.ofSeconds(4).toNanos();
     private static final long OVERLOAD_QUEUE_NANOS = Duration.ofMillis(150).toNanos();
     private static final int MIN_OVERLOAD_PERIOD_COUNT = 3;
 
@@ -66,6 +67,7 @@ public final class UploadScheduler {
     private boolean isActive;
     private long expiryNanos;
     private volatile long segmentPriorityEndNanos;
+    private long stalledPutExpiryNanos;
     private long segmentDelayNanos;
     private long meanQueueNanos;
     private int overloadPeriodCount;
@@ -201,6 +203,11 @@ public final class UploadScheduler {
         estimator.recordResponse(hasOvertaken);
     }
 
+    /** Records a PUT that has stalled while later ones were fast. The next stalls may have no successor that shows this. */
+    public void recordStalledPut(long nowNanos) {
+        stalledPutExpiryNanos = nowNanos + STALLED_PUT_NANOS;
+    }
+
     /** Records the confirmation of a key for which an acknowledgement waited, {@code delayNanos} after its first PUT. */
     public void recordConfirmation(int sizeBytes, long delayNanos, long nowNanos) {
         if (isActive) {
@@ -265,7 +272,7 @@ public final class UploadScheduler {
         long thresholdNanos = 2 * estimator.getTypicalNanos()
                 + Math.max(OVERLOAD_QUEUE_NANOS, 8 * estimator.getNoiseNanos())
                 + estimateTransferNanos(tailBytesPerSecond);
-        if (period.delayNanos() < thresholdNanos) {
+        if (period.delayNanos() < thresholdNanos || nowNanos < stalledPutExpiryNanos) {
             overloadPeriodCount = 0;
         } else if (++overloadPeriodCount >= MIN_OVERLOAD_PERIOD_COUNT
                 && unconfirmedBytes + period.confirmedBytes() >= MIN_OVERLOAD_BYTES) {
@@ -287,6 +294,7 @@ public final class UploadScheduler {
             tailLimit = new TailLimit(
                     batchBytesPerSecond,
                     (long) (batchBytesPerSecond * (tailPacer.computeWindowSeconds() + COMMIT_NANOS / 1e9)),
+                    tailPacer.getStartNanos(),
                     limitExpiryNanos);
         }
         double reservedBytesPerSecond =

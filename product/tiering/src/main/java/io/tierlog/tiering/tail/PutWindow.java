@@ -40,6 +40,11 @@ final class PutWindow {
         private int runningAttemptCount;
         private boolean hasFailedAttempt;
         private boolean isStored;
+        private long storedNanos;
+
+        /** Whether it is slow by itself, as on one slow server, so that the wait for it shows no queue. */
+        private boolean isOvertaken;
+
         private boolean isInWindow = true;
 
         private Write(NextObject object, int sizeBytes, long startNanos, Backoff backoff) {
@@ -110,7 +115,7 @@ final class PutWindow {
     }
 
     void updateScheduler(long nowNanos) {
-        boolean isAwaited = !writes.isEmpty() && writes.getLast().isAwaited;
+        boolean isAwaited = !writes.isEmpty() && writes.getLast().isAwaited && !writes.getFirst().isOvertaken;
         scheduler.updateLimits(isAwaited ? nowNanos - writes.getFirst().startNanos : 0, unconfirmedBytes, nowNanos);
     }
 
@@ -221,17 +226,25 @@ final class PutWindow {
         if (!write.isInWindow) {
             return;
         }
-        scheduler.recordResponse(hasOvertaken(write));
+        scheduler.recordResponse(markOvertakenWrites(write, durationNanos, nowNanos));
         if (!write.isStored && writes.size() == 1) {
             rate.recordUpload(write.sizeBytes, durationNanos);
         } else if (!write.isStored) {
             rate.recordConcurrentUpload(write.sizeBytes, durationNanos);
         }
-        listContainedWrites(write).forEach(stored -> stored.isStored = true);
+        for (Write stored : listContainedWrites(write)) {
+            stored.storedNanos = stored.isStored ? stored.storedNanos : nowNanos;
+            stored.isStored = true;
+        }
+        boolean showsQueue = !writes.getFirst().isOvertaken;
+        if (!showsQueue && nowNanos - writes.getFirst().startNanos > MAX_PIPELINED_WAIT_NANOS / 2) {
+            scheduler.recordStalledPut(nowNanos);
+        }
         while (!writes.isEmpty() && writes.getFirst().isStored) {
             Write first = writes.getFirst();
-            if (first.isAwaited) {
-                scheduler.recordConfirmation(first.sizeBytes, nowNanos - first.startNanos, nowNanos);
+            if (first.isAwaited && !first.isOvertaken) {
+                scheduler.recordConfirmation(
+                        first.sizeBytes, (showsQueue ? nowNanos : first.storedNanos) - first.startNanos, nowNanos);
             }
             removeFirstWrite();
             confirmedSequence++;
@@ -273,13 +286,17 @@ final class PutWindow {
                 (write.getSequence() + 1 - confirmedSequence));
     }
 
-    private boolean hasOvertaken(Write write) {
+    /** Marks the earlier keys that are slower than a shared queue explains, and returns whether one of them is no larger. */
+    private boolean markOvertakenWrites(Write write, long durationNanos, long nowNanos) {
+        boolean hasOvertaken = false;
         for (Write earlier : writes.subList(0, (int) (write.getSequence() - confirmedSequence))) {
-            if (!earlier.isStored && earlier.sizeBytes <= write.sizeBytes) {
-                return true;
+            if (!earlier.isStored) {
+                double sizeRatio = Math.max(1, (double) earlier.sizeBytes / write.sizeBytes);
+                earlier.isOvertaken |= nowNanos - earlier.startNanos > 2 * sizeRatio * durationNanos;
+                hasOvertaken |= earlier.sizeBytes <= write.sizeBytes;
             }
         }
-        return false;
+        return hasOvertaken;
     }
 
     private long getFreeBytes() {

@@ -117,11 +117,11 @@ class UploadSchedulerTest {
     @Test
     void answersManyHeavyClientsWithinTheirRequestTimeout() {
         ClusterUploadSimulation run = startLimitedRun(1, 0.8);
-        for (int count = 0; count < 12; count++) {
-            run.brokers.getFirst().addProducer(600e3);
+        for (int count = 0; count < 8; count++) {
+            run.brokers.getFirst().addProducer(900e3);
         }
-        // The first requests of all clients together take 30 s.
-        run.measureAfter(Duration.ofMinutes(3), Duration.ofMinutes(5));
+        // The first requests of all clients together take 23 s, and the longest pauses require a limit of 400 s.
+        run.measureAfter(Duration.ofMinutes(7), Duration.ofMinutes(5));
 
         assertThat(run.computeAcknowledgedShare()).isGreaterThan(0.2);
         assertThat(run.brokers.getFirst().producers.stream().map(producer -> producer.maxRequestNanos / 1_000_000))
@@ -153,6 +153,32 @@ class UploadSchedulerTest {
         assertThat(run.computePacedShare()).isZero();
         assertThat(run.sumBrokers(broker -> broker.backlogBytes)).isLessThan(50_000_000);
         assertThat(run.computeRedundantShare()).isGreaterThan(1);
+    }
+
+    @Test
+    void rarelyTakesOneStalledServerOfTwelveForALimit() {
+        ClusterUploadSimulation run = new ClusterUploadSimulation(1, 3, 33e6);
+        run.link.runFor(Duration.ofSeconds(20));
+        run.configureStore(tail -> tail.latencyMs = () -> tail.random.nextInt(12) == 0 ? 1_800 : 30);
+        run.measureAfter(Duration.ZERO, MINUTE);
+
+        assertThat(run.computePacedShare()).isLessThan(0.1);
+        assertThat(run.computeAcknowledgedShare()).isGreaterThan(0.95);
+    }
+
+    @Test
+    void pausesNoClientForLongAfterAShortLimit() {
+        ClusterUploadSimulation run = startLimitedRun(1, Double.POSITIVE_INFINITY);
+        for (int count = 0; count < 20; count++) {
+            run.brokers.getFirst().addProducer(1e6);
+        }
+        run.link.runFor(SETTLE_DURATION);
+        run.link.bytesPerSecond = 3e6;
+        run.link.runFor(Duration.ofSeconds(20));
+        run.link.bytesPerSecond = Double.POSITIVE_INFINITY;
+        run.measureAfter(SETTLE_DURATION, Duration.ofSeconds(5));
+
+        assertThat(run.brokers.getFirst().producers).allMatch(producer -> producer.acknowledgedBytes > 0);
     }
 
     @Test
