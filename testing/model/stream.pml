@@ -2,6 +2,7 @@
  * One stream of tail objects with up to WINDOW unconfirmed keys.
  *
  * The object under key k has block k, and repeats the blocks from firstSequence[k] on. Even and odd blocks belong to two partitions.
+ * Its index lists only the blocks above its base, an earlier object whose index lists all of them.
  * The writer never learns that it was replaced. Any attempt of a PUT may be applied at any time, also after its timeout and after a
  * deletion. A restore may reset the metadata to its snapshot once, and the stream is then sealed again.
  */
@@ -28,6 +29,9 @@ byte bucket[LAST_KEY + 1];
 
 /* The index of each object: its first block, and the writer's confirmedSequence when it was encoded. */
 byte firstSequence[KEY_COUNT], knownSequence[KEY_COUNT];
+
+/* The key after each object's base, or 0 without one; and the keys whose own PUT the store has confirmed. */
+byte baseEnd[KEY_COUNT], storedKeys;
 
 /* Committed segments have these blocks, and a restore finds them. */
 byte segmentBlocks;
@@ -69,6 +73,18 @@ bool acknowledgedBlocksSurvive = true, extentsAreStored = true, sealIsRepeatable
 #define IS_CONFIRMABLE(k) (bucket[k] != ABSENT)
 #else
 #define IS_CONFIRMABLE(k) HAS_OBJECT(k)
+#endif
+
+#ifdef WITHOUT_STORED_BASE
+#define IS_STORED_BASE(k) true
+#else
+#define IS_STORED_BASE(k) (storedKeys & BIT(k))
+#endif
+
+#ifdef WITH_CHAINED_BASES
+#define IS_COMPLETE_INDEX(k) true
+#else
+#define IS_COMPLETE_INDEX(k) (baseEnd[k] == 0)
 #endif
 
 #ifdef WITHOUT_CONDITION
@@ -151,7 +167,12 @@ inline recordSeal() {
     blocks = (index >= START_KEY && index < listedEnd && HAS_OBJECT(index) -> blocks | BLOCKS_OF(index) : blocks)
 #endif
   }
-  listedBlocks = BITS_BELOW(START_KEY);
+  /* Below START_KEY, segments have the trimmed blocks, the highest index those above its base, and the base's index the others. */
+  key = (listedEnd > listedTrimSequence -> baseEnd[listedEnd - 1] : 0);
+  listedBlocks = BITS_BELOW(listedTrimSequence) | (BITS_BELOW(START_KEY) & ~BITS_BELOW(key));
+#ifndef WITHOUT_BASE_READ
+  listedBlocks = (key > listedTrimSequence && HAS_OBJECT(key - 1) -> listedBlocks | (BITS_BELOW(key) & ~BITS_BELOW(baseEnd[key - 1])) : listedBlocks);
+#endif
   for (index : 0 .. KEY_COUNT - 1) {
     if
     :: (blocks & BIT(index)) && (index < PARTITION_COUNT || (listedBlocks & BIT(index - PARTITION_COUNT))) ->
@@ -187,6 +208,8 @@ active proctype Writer() {
        select(key : confirmedSequence .. nextSequence);
        firstSequence[nextSequence] = key;
        knownSequence[nextSequence] = confirmedSequence;
+       select(key : 0 .. confirmedSequence);
+       baseEnd[nextSequence] = (key > 0 && IS_STORED_BASE(key - 1) && IS_COMPLETE_INDEX(key - 1) -> key : 0);
        nextSequence++;
        key = 0 }
   /* The response to any attempt confirms all blocks of its object. */
@@ -194,12 +217,12 @@ active proctype Writer() {
        select(key : confirmedSequence .. nextSequence - 1);
        d_step {
          if
-         :: IS_CONFIRMABLE(key) -> storedBlocks = storedBlocks | BLOCKS_OF(key); advanceConfirmedSequence()
+         :: IS_CONFIRMABLE(key) -> storedBlocks = storedBlocks | BLOCKS_OF(key); storedKeys = storedKeys | BIT(key); advanceConfirmedSequence()
          :: else
          fi;
          checkInvariants()
        } }
-  :: d_step { endSequence != NONE && !isWriterStopped -> isWriterStopped = true; storedBlocks = 0 }
+  :: d_step { endSequence != NONE && !isWriterStopped -> isWriterStopped = true; storedBlocks = 0; storedKeys = 0 }
   :: d_step { isWriterStopped && !haveRequestsEnded -> haveRequestsEnded = true }
   /* The writer trims confirmed keys whose blocks are in segments. */
   :: d_step { ACCEPTS_TRIM && !hasRestore && trimSequence < confirmedSequence ->

@@ -5,6 +5,7 @@ import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.tierlog.common.LogPosition;
+import io.tierlog.common.PartitionId;
 import io.tierlog.common.format.BlobFormat;
 import io.tierlog.common.format.CorruptDataException;
 import io.tierlog.common.format.Decoder;
@@ -15,24 +16,56 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The index at the start of a tail object. The sections follow it without padding, in the order of {@code sections}.
  *
- * @param streamExtents the records in this and all earlier objects of the stream, except those that were known to be redundant.
- *     The last object therefore describes the whole stream, unless an earlier PUT never arrived
+ * @param streamExtents the records in this and all earlier objects of the stream, except those that were known to be redundant. With
+ *     {@code bases}, it omits the partitions that have had no block since the older one. The last object and one of its bases
+ *     therefore describe the whole stream, unless an earlier PUT never arrived
+ * @param bases null if {@code streamExtents} omits no partition
  */
-public record TailObject(TailPosition position, List<TailExtent> streamExtents, List<TailSection> sections) {
+public record TailObject(
+        TailPosition position,
+        List<TailExtent> streamExtents,
+        List<TailSection> sections,
+        @Nullable Bases bases) {
+    /** Two stored and confirmed objects without bases of their own. Either one suffices, so one may be damaged. */
+    public record Bases(long olderSequence, long newerSequence) {}
+
+    private static final long NO_BASE = -1;
     private static final BlobFormat FORMAT = new BlobFormat("Tail object", 0x544C544F, 2);
     private static final int PAYLOAD_LENGTH_INDEX = 2 * Integer.BYTES;
-    private static final int HEADER_BYTES = 4 * Long.BYTES + 2 * Integer.BYTES;
+    private static final int HEADER_BYTES = 6 * Long.BYTES + 2 * Integer.BYTES;
     private static final int EXTENT_BYTES = 40;
     private static final int SECTION_BYTES = EXTENT_BYTES + 4 * Integer.BYTES;
 
     /** The index of a broker that leads 150 partitions fits into the first read. */
     private static final int FIRST_READ_BYTES = 16 << 10;
+
+    /** Creates an index without bases. */
+    public TailObject(TailPosition position, List<TailExtent> streamExtents, List<TailSection> sections) {
+        this(position, streamExtents, sections, null);
+    }
+
+    /** Returns this index with the omitted partitions of {@code baseExtents}, which are those of one of its {@link #bases}. */
+    public TailObject addBaseExtents(List<TailExtent> baseExtents) {
+        Set<PartitionId> partitionIds =
+                streamExtents.stream().map(TailExtent::partitionId).collect(Collectors.toSet());
+        return new TailObject(
+                position,
+                Stream.concat(
+                                baseExtents.stream().filter(extent -> !partitionIds.contains(extent.partitionId())),
+                                streamExtents.stream())
+                        .toList(),
+                sections);
+    }
 
     /** Returns a new buffer with the object. The {@code blocks} of each partition are in offset order. */
     public static ByteBuf encodeObject(
@@ -40,6 +73,7 @@ public record TailObject(TailPosition position, List<TailExtent> streamExtents, 
             long streamId,
             TailPosition position,
             List<TailExtent> streamExtents,
+            @Nullable Bases bases,
             List<TailBlock> blocks) {
         List<List<TailBlock>> sections = groupSections(blocks);
         ByteBuf payload = Unpooled.buffer(
@@ -47,7 +81,9 @@ public record TailObject(TailPosition position, List<TailExtent> streamExtents, 
                 .writeLong(streamId)
                 .writeLong(position.sequence())
                 .writeLong(position.firstSequence())
-                .writeLong(position.confirmedSequence());
+                .writeLong(position.confirmedSequence())
+                .writeLong(bases == null ? NO_BASE : bases.olderSequence())
+                .writeLong(bases == null ? NO_BASE : bases.newerSequence());
         payload.writeInt(streamExtents.size());
         streamExtents.forEach(extent -> writeExtent(payload, extent));
         payload.writeInt(sections.size());
@@ -102,6 +138,7 @@ public record TailObject(TailPosition position, List<TailExtent> streamExtents, 
             TailPosition streamPosition = blob.version() == 1
                     ? TailPosition.createUnpipelined(expectedKey.sequence())
                     : readPosition(input, expectedKey.sequence(), source);
+            Bases bases = blob.version() == 1 ? null : readBases(input, streamPosition, source);
             List<TailExtent> extents = new ArrayList<>();
             for (int count = Decoder.readCount(input, "extentCount", EXTENT_BYTES); count > 0; count--) {
                 extents.add(readExtent(input));
@@ -125,7 +162,7 @@ public record TailObject(TailPosition position, List<TailExtent> streamExtents, 
                 position += section.storedBytes();
             }
             Fields.checkEqual(source, "sizeBytes", objectBytes, position);
-            return new TailObject(streamPosition, extents, sections);
+            return new TailObject(streamPosition, extents, sections, bases);
         });
     }
 
@@ -136,6 +173,20 @@ public record TailObject(TailPosition position, List<TailExtent> streamExtents, 
             throw new CorruptDataException("%s has the invalid position %s".formatted(source, position));
         }
         return position;
+    }
+
+    private static @Nullable Bases readBases(ByteBuf input, TailPosition position, String source)
+            throws CorruptDataException {
+        Bases bases = new Bases(input.readLong(), input.readLong());
+        if (bases.equals(new Bases(NO_BASE, NO_BASE))) {
+            return null;
+        }
+        if (bases.olderSequence() < 0
+                || bases.olderSequence() >= bases.newerSequence()
+                || bases.newerSequence() >= position.confirmedSequence()) {
+            throw new CorruptDataException("%s has the invalid bases %s".formatted(source, bases));
+        }
+        return bases;
     }
 
     private static int readIndexSize(ByteBuf prefix, String key, long maxBytes) throws CorruptDataException {

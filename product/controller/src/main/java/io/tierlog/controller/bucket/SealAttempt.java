@@ -3,14 +3,12 @@ package io.tierlog.controller.bucket;
 import static io.tierlog.objectformat.TailPosition.WINDOW_SIZE;
 
 import io.tierlog.common.Backoff;
-import io.tierlog.common.format.CorruptDataException;
 import io.tierlog.common.io.EventLoop;
 import io.tierlog.metadata.TailExtent;
 import io.tierlog.metadata.TailStream;
 import io.tierlog.objectformat.TailKey;
 import io.tierlog.objectformat.TailObject;
 import io.tierlog.objectstore.ObjectStore;
-import io.tierlog.objectstore.ObjectStoreException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -57,6 +55,7 @@ final class SealAttempt {
     private final ObjectStore store;
     private final Supplier<Backoff> backoffFactory;
     private final TailKey firstKey;
+    private final StreamIndexReader indexReader;
     private final long extraSealDistance;
     private final @Nullable String unreadableKey;
     private final Listener listener;
@@ -83,6 +82,7 @@ final class SealAttempt {
         this.store = store;
         this.backoffFactory = backoffFactory;
         this.firstKey = new TailKey(clusterId, stream, stream.trimSequence());
+        this.indexReader = new StreamIndexReader(store, firstKey);
         this.extraSealDistance = extraSealDistance;
         this.unreadableKey = unreadableKey;
         this.listener = listener;
@@ -165,9 +165,8 @@ final class SealAttempt {
         List<ObjectStore.ObjectSummary> objects = listedBySequence.subMap(startSequence, endSequence).values().stream()
                 .filter(object -> object.sizeBytes() > 0)
                 .toList();
-        List<CompletableFuture<TailObject>> reads = objects.stream()
-                .map(object -> TailObject.readIndex(new StoreReader(store), object.key(), object.sizeBytes()))
-                .toList();
+        List<CompletableFuture<TailObject>> reads =
+                objects.stream().map(indexReader::readIndex).toList();
         loop.handleCompletion(
                 CompletableFuture.allOf(reads.toArray(CompletableFuture<?>[]::new)),
                 _ -> {
@@ -180,18 +179,13 @@ final class SealAttempt {
                         Throwable cause = reads.get(index).isCompletedExceptionally()
                                 ? reads.get(index).exceptionNow()
                                 : null;
-                        if (cause != null && indicatesDamage(cause)) {
+                        if (cause != null && StreamIndexReader.indicatesDamage(cause)) {
                             listener.onUnreadableObject(objects.get(index).key(), cause);
                             return;
                         }
                     }
                     listener.onFailure(error);
                 });
-    }
-
-    private static boolean indicatesDamage(Throwable error) {
-        return error instanceof CorruptDataException
-                || ObjectStoreException.hasReason(error, ObjectStoreException.Reason.NOT_FOUND);
     }
 
     private List<Long> listAbsentKeys(long startSequence, long endSequence) {

@@ -30,6 +30,7 @@ final class StreamContents {
     private static final Duration EXPIRATION_INTERVAL = Duration.ofSeconds(1);
 
     private final TailKey firstKey;
+    private final IndexPlanner indexPlanner = new IndexPlanner();
     private final NavigableMap<PartitionId, List<TailExtent>> extentsByPartition = new TreeMap<>();
     private final List<Checkpoint> checkpoints = new ArrayList<>();
     private Checkpoint confirmed = new Checkpoint(0, List.of());
@@ -50,11 +51,15 @@ final class StreamContents {
         return firstKey.withSequence(sequence).formatKey();
     }
 
+    IndexPlanner getIndexPlanner() {
+        return indexPlanner;
+    }
+
     long getConfirmedSequence() {
         return confirmed.endSequence();
     }
 
-    /** Adds the new blocks of the next key, and returns the {@link TailObject#streamExtents} of its object. */
+    /** Adds the new blocks of the next key, and returns all extents of the stream. */
     List<TailExtent> addObject(List<TailBlock> blocks, MetadataImage image) {
         if (image.clusterTimeMs() - lastExpirationTimeMs >= EXPIRATION_INTERVAL.toMillis()) {
             lastExpirationTimeMs = image.clusterTimeMs();

@@ -342,8 +342,9 @@ public final class TailUploader {
                 .forEach(write -> blocks.addAll(write.repeatableBlocks()));
         blocks.forEach(block -> metrics.repeatedBytes().add(block.encoded().readableBytes()));
         blocks.addAll(newBlocks);
-        ByteBuf content =
-                TailObject.encodeObject(environment.allocator(), stream.getStreamId(), position, extents, blocks);
+        IndexPlanner.Index index = stream.getIndexPlanner().planIndex(position, newBlocks, extents);
+        ByteBuf content = TailObject.encodeObject(
+                environment.allocator(), stream.getStreamId(), position, index.extents(), index.bases(), blocks);
         if (!object.isRepeatable()) {
             newBlocks.forEach(block -> block.encoded().release());
         }
@@ -356,6 +357,7 @@ public final class TailUploader {
                 blocksByShard,
                 object.isRepeatable() ? newBlocks : List.of(),
                 extents,
+                index.bases() == null,
                 nowNanos));
         sendPut(pipeline.onEncoded(object, content.readableBytes(), nowNanos));
     }
@@ -373,6 +375,11 @@ public final class TailUploader {
                 health.sendWrite(key, () -> store.putObjectIfAbsent(key, content.nioBuffer()))
                         .whenComplete((_, _) -> content.release()),
                 isWritten -> {
+                    if (isWritten && write.isBase()) {
+                        write.stream()
+                                .getIndexPlanner()
+                                .addStoredBase(attempt.write().getSequence());
+                    }
                     // The outcome of a key that has left the window confirms nothing.
                     if (isWritten || !attempt.write().isInWindow()) {
                         finishAttempt(attempt, key, true);

@@ -22,6 +22,7 @@ record TailWrite(
         Map<ShardTail, List<CollectedBlock>> blocksByShard,
         List<TailBlock> repeatableBlocks,
         List<TailExtent> extents,
+        boolean isBase,
         long startNanos) {
     void releaseBuffers() {
         content.release();
