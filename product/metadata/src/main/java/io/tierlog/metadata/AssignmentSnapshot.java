@@ -59,6 +59,15 @@ public record AssignmentSnapshot(
                 AssignmentOrigin.listUnconfirmedOrigins(image));
     }
 
+    /** Returns the number of topics and partitions. */
+    public int countEntries() {
+        return topics.stream().mapToInt(topic -> 1 + topic.partitions().size()).sum();
+    }
+
+    AssignmentSnapshot withTopics(List<TopicAssignment> newTopics) {
+        return new AssignmentSnapshot(clusterId, generation, index, brokers, newTopics, unconfirmedOrigins);
+    }
+
     /** Returns the replicas of each partition that has one on {@code brokerId}. */
     public Map<PartitionId, List<Integer>> findPartitions(int brokerId) {
         Map<PartitionId, List<Integer>> partitions = new HashMap<>();

@@ -1,8 +1,6 @@
 package io.tierlog.broker.control;
 
 import io.tierlog.common.PartitionId;
-import io.tierlog.common.format.BlobFormat;
-import io.tierlog.common.format.CorruptDataException;
 import io.tierlog.common.io.Disk;
 import io.tierlog.common.io.EventLoop;
 import io.tierlog.common.io.Worker;
@@ -12,15 +10,11 @@ import io.tierlog.metadata.Partition;
 import io.tierlog.metadata.RemoteLog;
 import io.tierlog.metadata.Topic;
 import io.tierlog.metadata.TopicChange;
-import io.tierlog.metadata.codec.MetadataCodec;
-import java.io.IOException;
-import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -32,13 +26,12 @@ import org.slf4j.LoggerFactory;
  */
 final class AssignmentFile {
     private static final Logger LOG = LoggerFactory.getLogger(AssignmentFile.class);
-    private static final BlobFormat FORMAT = new BlobFormat("Assignments", 0x544C4153, 1);
     private static final Duration RETRY_INTERVAL = Duration.ofSeconds(1);
 
-    private final Disk disk;
+    private final AssignmentStore store;
     private final Worker worker;
     private final EventLoop loop;
-    private final Path path;
+
     private final int brokerId;
     private final Consumer<Map<PartitionId, List<Integer>>> writeListener;
     private @Nullable MetadataImage latestImage;
@@ -54,10 +47,10 @@ final class AssignmentFile {
             Path dataDirectory,
             int brokerId,
             Consumer<Map<PartitionId, List<Integer>>> writeListener) {
-        this.disk = disk;
+        this.store = new AssignmentStore(disk, dataDirectory);
         this.worker = worker;
         this.loop = loop;
-        this.path = dataDirectory.resolve("assignments");
+
         this.brokerId = brokerId;
         this.writeListener = writeListener;
     }
@@ -65,7 +58,7 @@ final class AssignmentFile {
     /** Reads the file, and then runs {@code onRead}. A missing or damaged file counts as no snapshot. */
     void readSnapshot(Runnable onRead, Consumer<Throwable> onFailure) {
         loop.handleCompletion(
-                worker.submit(this::readFile),
+                worker.submit(store::readSnapshot),
                 snapshot -> {
                     initialSnapshot = snapshot.orElse(null);
                     snapshot.ifPresent(stored -> writeListener.accept(stored.findPartitions(brokerId)));
@@ -93,18 +86,6 @@ final class AssignmentFile {
         }
     }
 
-    private Optional<AssignmentSnapshot> readFile() throws IOException {
-        try {
-            return Optional.of(MetadataCodec.decodeValue(
-                    FORMAT.decode(disk.readFile(path), path).payload(), AssignmentSnapshot.class));
-        } catch (NoSuchFileException e) {
-            return Optional.empty();
-        } catch (CorruptDataException e) {
-            LOG.warn("{}; the broker continues without it", e.getMessage());
-            return Optional.empty();
-        }
-    }
-
     private void writeLatestImage() {
         MetadataImage image = Objects.requireNonNull(latestImage);
         changed = false;
@@ -112,7 +93,7 @@ final class AssignmentFile {
         loop.handleCompletion(
                 worker.submit(() -> {
                     AssignmentSnapshot snapshot = AssignmentSnapshot.fromImage(image);
-                    disk.replaceFile(path, FORMAT.encode(MetadataCodec.encodeValue(snapshot, image.featureLevel())));
+                    store.writeSnapshot(snapshot, image.featureLevel());
                     return snapshot.findPartitions(brokerId);
                 }),
                 storedReplicas -> {
@@ -124,7 +105,8 @@ final class AssignmentFile {
                 },
                 failure -> {
                     LOG.error(
-                            "Cannot write {}; new replicas wait until a retry succeeds: {}", path, failure.toString());
+                            "Cannot store the assignments; new replicas wait until a retry succeeds: {}",
+                            failure.toString());
                     loop.schedule(RETRY_INTERVAL, this::writeLatestImage);
                 });
     }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tierlog.metadata.BrokerRegistration;
+import io.tierlog.metadata.MetadataLimits;
 import io.tierlog.metadata.MetadataPosition;
 import io.tierlog.metadata.MetadataRecord;
 import io.tierlog.metadata.access.AclEntry;
@@ -87,6 +88,16 @@ class MetadataLimitsTest {
         long previousBytes = cluster.image.accessControl().sizeBytes();
         cluster.sendRequest(new AlterAcls(List.of(), List.of(createBinding(1))));
         assertThat(cluster.image.accessControl().sizeBytes()).isEqualTo(previousBytes - 287);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"5,65536,30000", "100,65536,100000", "150,65536,120000", "150,4096,32768"})
+    void limitsPartitionsByTheBrokerCountAndTheSmallestHeap(int brokerCount, int memoryMib, int maxPartitionCount) {
+        setMemory(memoryMib);
+        for (int brokerId = 6; brokerId <= brokerCount; brokerId++) {
+            cluster.registerBroker(cluster.createStart(brokerId, cluster.createId(), null, false));
+        }
+        assertThat(MetadataLimits.computeMaxPartitionCount(cluster.image)).isEqualTo(maxPartitionCount);
     }
 
     private void setMemory(double memoryMib) {

@@ -38,6 +38,7 @@ class FrozenFormatsTest {
             "controller.raft.RaftDirectory$Identity",
             "coordinator.log.EntryCodec$Entry",
             "coordinator.participant.TransactionRequest",
+            "metadata.AssignmentChanges",
             "metadata.codec.Snapshot",
             "metadata.wire.BrokerMessage",
             "metadata.wire.ControllerMessage",
