@@ -30,4 +30,7 @@ Three brokers, one controller and the clients shared six CPUs of a busy machine,
 | One broker shares one CPU with twelve busy loops | Not recorded | Broker 1 lacks CPU time, 800 ms of each second. Its HTTP port did not answer within 3 s, so its alert would be `TierlogNodeDown` at worst |
 | Java with the default `batch.size`, Java with one request in flight, librdkafka on 300 partitions | Another producer had 52 and 66 ms | All three, each with its setting; not the fourth producer |
 
+On 45 brokers that lacked CPU time, an independent tester (a model) found two faults. A producer with `batch.size=262144` was told to set that value; the advice now depends on its batches.
+And followers were named whose machines were no slower than their leaders'. That remains: a commit's duration goes to its last follower, however small its lead over the other, so general overload names followers too.
+
 **Limits.** A producer whose clock is over 0.5 s behind, or whose timestamps are those of recent events, is named whenever its window is full. A slow disk and steal time were tested only on synthetic histograms.

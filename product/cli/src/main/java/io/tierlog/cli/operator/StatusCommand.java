@@ -159,7 +159,7 @@ public final class StatusCommand extends ClientCommand {
                             .limit(MAX_SIMILAR_PROBLEM_COUNT)
                             .forEach(problem -> text.append("\n! ").append(problem.description()));
                     if (group.size() > MAX_SIMILAR_PROBLEM_COUNT) {
-                        text.append("\n! ... and %d more nodes".formatted(group.size() - MAX_SIMILAR_PROBLEM_COUNT));
+                        text.append("\n! ... and %d more".formatted(group.size() - MAX_SIMILAR_PROBLEM_COUNT));
                     }
                     text.append("\n  ").append(action).append('\n');
                 });

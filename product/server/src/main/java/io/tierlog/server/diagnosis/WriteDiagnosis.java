@@ -214,7 +214,7 @@ final class WriteDiagnosis {
                     waits,
                     SLOW_COMMIT,
                     "waits for a slow follower, broker %d: the commits that wait for it take".formatted(followerId),
-                    "Check the follower's disk, CPUs and network. If all followers of one broker are named, check that broker's network.");
+                    "Check the follower's disk, CPUs and network. If all followers of one broker are named, check that broker's network; if many brokers are, the cluster is overloaded.");
         }
     }
 
@@ -227,6 +227,10 @@ final class WriteDiagnosis {
 
     /** A record waits up to one round trip for a free request in any busy producer, so only a longer wait shows a backlog. */
     private void checkProducers() {
+        // A producer that the broker throttles has a backlog with any window.
+        if (slowdowns.stream().anyMatch(slowdown -> slowdown.cause() == Cause.STORE_BANDWIDTH)) {
+            return;
+        }
         long roundTripMs = Stream.of(ProduceStage.values())
                 .mapToLong(stage ->
                         sumPeriods(selectHistogram(stage.formatSeriesName())).estimateQuantileMs(0.9))
@@ -255,7 +259,10 @@ final class WriteDiagnosis {
             return "Set its max.in.flight.requests.per.connection=5, which keeps the order with enable.idempotence=true.";
         }
         if (!producer.isLibrdkafka()) {
-            return "Raise its batch.size, for example to 262144, together with a buffer.memory of six batches for each partition.";
+            return producer.largestBatchBytes() > 512 << 10
+                    ? "Spread its records over more partitions or producers, or raise its batch.size and max.request.size together with the topic's max.message.bytes."
+                    : "Raise its batch.size to %d, together with a buffer.memory of six batches for each partition."
+                            .formatted(producer.largestBatchBytes() > 128 << 10 ? 1 << 20 : 256 << 10);
         }
         return producer.largestBatchBytes() >= 512 << 10
                 ? "Raise its batch.size, batch.num.messages and message.max.bytes, together with the topic's max.message.bytes."

@@ -132,7 +132,9 @@ class WriteDiagnosisTest {
     @ParameterizedTest
     @CsvSource({
         "false, 1, 16000, max.in.flight.requests.per.connection=5",
-        "false, 5, 16000, buffer.memory",
+        "false, 5, 16000, batch.size to 262144",
+        "false, 5, 262000, batch.size to 1048576",
+        "false, 5, 1040000, more partitions",
         "true, 5, 300, one partition per request",
         "true, 5, 1000000, message.max.bytes"
     })
@@ -153,6 +155,14 @@ class WriteDiagnosisTest {
         producers.add(new LimitedProducer("billing", "10.0.0.7", false, 5, 16_000, 900));
 
         assertThat(findSlowdowns()).extracting(Slowdown::cause).containsExactly(Cause.STORE);
+    }
+
+    @Test
+    void blamesNoProducerThatIsThrottled() {
+        addPeriods(5, Map.of("store_admission_wait_seconds", createDurations(100, 400)));
+        producers.add(new LimitedProducer("billing", "10.0.0.7", false, 5, 16_000, 20_000));
+
+        assertThat(findSlowdowns()).extracting(Slowdown::cause).containsExactly(Cause.STORE_BANDWIDTH);
     }
 
     private void addPeriods(int periodCount, Map<String, Durations> changes) {
