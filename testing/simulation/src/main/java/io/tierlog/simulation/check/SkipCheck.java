@@ -20,6 +20,9 @@ public final class SkipCheck {
     /** The process that each broker ran when it was last in the ISR of a writable leader. */
     private final Map<Integer, Broker> isrProcesses = new HashMap<>();
 
+    /** The ISR and the eligible replicas of the previous state. An election removes those with an old disk, and can add another replica. */
+    private List<Integer> previousCandidateIds = List.of();
+
     public SkipCheck(SimulatedCluster cluster, PartitionId partitionId, CommitHistory commits) {
         this.cluster = cluster;
         this.partitionId = partitionId;
@@ -28,17 +31,21 @@ public final class SkipCheck {
 
     /** Checks a new state of the partition, and allows a skip up to its target. */
     public void checkState(PartitionState state, boolean hasRemoteAck) {
+        List<Integer> candidateIds = Stream.concat(state.isr().stream(), state.eligibleReplicas().stream())
+                .toList();
         if (state.getSkipTarget() > 0 && commits.addSkipTarget(state.getSkipTarget())) {
-            List<Integer> candidateIds = Stream.concat(state.isr().stream(), state.eligibleReplicas().stream())
+            List<Integer> restartedIds = Stream.concat(previousCandidateIds.stream(), candidateIds.stream())
+                    .distinct()
+                    .filter(this::hasRestarted)
                     .toList();
-            List<Integer> restartedIds =
-                    candidateIds.stream().filter(this::hasRestarted).toList();
-            if (!hasRemoteAck || restartedIds.size() < Math.clamp(candidateIds.size(), 1, MIN_RESTARTED_COUNT)) {
+            int candidateCount = Math.min(previousCandidateIds.size(), candidateIds.size());
+            if (!hasRemoteAck || restartedIds.size() < Math.clamp(candidateCount, 1, MIN_RESTARTED_COUNT)) {
                 throw new AssertionError(
                         "Skip: partition=%s got a new skip target with remoteAck=%b and restartedIds=%s in %s"
                                 .formatted(partitionId, hasRemoteAck, restartedIds, state));
             }
         }
+        previousCandidateIds = candidateIds;
         if (state.hasWritableLeader()) {
             for (int brokerId : state.isr()) {
                 Broker process = cluster.getBroker(brokerId).findReadyBroker();
