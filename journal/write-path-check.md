@@ -26,7 +26,7 @@ An independent tester (a model), who had written neither, read [reads above the 
 
 ## Checks that had become loose
 
-None of the stricter checks has found a bug.
+None of the stricter checks has found a bug. The check of skips was at first too strict: in seed 2633, a running replica outside the eligible ones won among two restarted ones.
 
 | Check | It accepted | Now |
 |---|---|---|
@@ -39,17 +39,21 @@ None of the stricter checks has found a bug.
 ## Histories
 
 Default settings, four brokers, two readers, 3,000 records/s, and `history.slowPuts`. The first had three rounds of 14 faults: erased and rolled-back disks, alone and all at once, restores, store outages, kills, pauses and moves.
-It ran before the fixes and the stricter checks above.
+It ran before the fixes and the stricter checks above. The second had those, and one round of nine faults, eight of them losses of several disks. The third added a killed controller, and had the metadata increments,
+the upload scheduler and the replay in one pass. No history of 20 minutes has run with those three changes.
 
-| | First |
-|---|---|
-| Load | 1,351 s |
-| Records acknowledged with `acks=all` | 3,353,034 |
-| Acknowledged offset commits; committed transactions | 29,989; 542 |
-| Skips; gaps | 201; 241 |
-| Records lost in skips, all unacknowledged with `acks=all` and never returned by `read_committed` | 26,036 |
-| Lost acknowledged records or commits, offsets with two records, lost `read_committed` records | 0 |
-| Stalls above 90 s | 31, all of consumer groups; the longest 125 s |
+| | First | Second | Third |
+|---|---|---|---|
+| Load | 1,351 s | 430 s | 504 s |
+| Records acknowledged with `acks=all` | 3,353,034 | 1,081,744 | 1,254,229 |
+| Acknowledged offset commits; committed transactions | 29,989; 542 | 8,156; 110 | 22,346; 220 |
+| Skips; gaps | 201; 241 | 64; 89 | 64; 89 |
+| Records lost in skips, all unacknowledged with `acks=all` and never returned by `read_committed` | 26,036 | 22,032 | 3,425 |
+| Lost acknowledged records or commits, offsets with two records, lost `read_committed` records | 0 | 0 | 0 |
+| Stalls above 90 s | 31; the longest 125 s | 0 | 8; the longest 94 s |
 
 **The first history therefore failed its check of progress.** The stall that was examined spanned four outages of all brokers in two minutes. A member had ended during one, and each new coordinator started its session timeout again.
 That is the known issue `group-stall`, whose cause had been unknown.
+
+**So did the third.** Seven of its stalls spanned one recovery after the loss of every disk, whose steps came 34, 11 and 36 s apart. A PUT of a write check timed out after 15 s in that time, because the proxy held it.
+Seals and write checks are probably delayed by each such PUT, since only tail objects are hedged; that was not confirmed. The eighth, of a group on readers after a restore, was not examined. Neither failed history reached its final `verify`.
