@@ -94,7 +94,7 @@ final class ActiveController implements BucketJobs.Host {
     private final RegistrationGuard registrationGuard;
     private final LogSurveys surveys;
     private final ProposalQueue proposals;
-    private final RepeatedReports repeatedReports;
+    private final ElectionRetries electionRetries;
     private final LogReports logReports = new LogReports();
     private final ProgressTable progress = new ProgressTable();
     private final SessionSynchronizer synchronizer;
@@ -149,7 +149,7 @@ final class ActiveController implements BucketJobs.Host {
                         config.deletionDelay().toMillis()),
                 owner::restartLeadership);
         this.releases = new ReleaseRegistrar(log, loop, proposals, readers, this::getImage);
-        this.repeatedReports = new RepeatedReports(logReports, proposals);
+        this.electionRetries = new ElectionRetries(logReports, loop, proposals, detector);
         this.synchronizer = new SessionSynchronizer(
                 history, worker, config.snapshotChunkBytes(), environment.fatalErrorHandler(), loop);
         this.periodicDecisions =
@@ -162,6 +162,7 @@ final class ActiveController implements BucketJobs.Host {
             readers.startInitialDelay();
             propagation.start();
             periodicDecisions.start();
+            electionRetries.scheduleRetry();
             releases.start();
             bucketJobs = bucketJobsFactory.createJobs(loop, this);
             bucketJobs.start();
@@ -300,11 +301,6 @@ final class ActiveController implements BucketJobs.Host {
                                 entry -> decideRegistration(entry, session, register)));
             case BrokerMessage.Request(long requestId, ControllerRequest.ReportProgress report, long _) ->
                 addProgress(session, requestId, report);
-            case BrokerMessage.Request(long requestId, ControllerRequest.ReportLog report, long _)
-            when logReports.containsReport(report) -> {
-                repeatedReports.submitReport(report);
-                confirmReport(session, requestId);
-            }
             case BrokerMessage.Request request -> handleRequest(session, request);
             case BrokerMessage.ImageConfirmed(long round) -> {
                 session.recordConfirmation(round);

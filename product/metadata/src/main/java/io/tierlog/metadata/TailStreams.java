@@ -76,6 +76,16 @@ public record TailStreams(
         return end;
     }
 
+    /** Returns a stream with {@link #findSealedEnd}, or null if no sealed stream has records of the partition. */
+    public @Nullable TailStream findLatestSealedStream(PartitionId partitionId) {
+        LogPosition end = findSealedEnd(partitionId);
+        return streams.values().stream()
+                .filter(stream -> stream.listExtents(partitionId).stream()
+                        .anyMatch(extent -> extent.end().equals(end)))
+                .findFirst()
+                .orElse(null);
+    }
+
     /** Returns whether a tail object may have had records of a partition from {@code offset} on, even one that is missing now. */
     boolean mayHaveHadRecords(PartitionId partitionId, long offset) {
         return findSealedEnd(partitionId).endOffset() > offset

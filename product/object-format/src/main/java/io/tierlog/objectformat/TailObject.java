@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
@@ -111,19 +112,32 @@ public record TailObject(
 
     /** Downloads and verifies the index of the object {@code key}, which has {@code objectBytes} and is not a seal. */
     public static CompletableFuture<TailObject> readIndex(ObjectReader reader, String key, long objectBytes) {
-        return reader.readRange(key, 0, (int) Math.min(objectBytes, FIRST_READ_BYTES), ByteBufUtil::getBytes)
-                .thenCompose(prefix -> {
-                    try {
-                        int indexBytes = readIndexSize(Unpooled.wrappedBuffer(prefix), key, objectBytes);
-                        return indexBytes <= prefix.length
-                                ? CompletableFuture.completedFuture(
-                                        decodeIndex(Unpooled.wrappedBuffer(prefix), key, objectBytes))
-                                : reader.readRange(
-                                        key, 0, indexBytes, response -> decodeIndex(response, key, objectBytes));
-                    } catch (IOException e) {
-                        return CompletableFuture.failedFuture(e);
-                    }
-                });
+        return readPrefix(reader, key, objectBytes, FIRST_READ_BYTES, (index, _) -> index);
+    }
+
+    /**
+     * Downloads the first {@code prefixBytes} of an object, or its index if that is larger.
+     *
+     * @param decoder receives the verified index and the downloaded bytes, which are valid only during the call
+     */
+    public static <T> CompletableFuture<T> readPrefix(
+            ObjectReader reader,
+            String key,
+            long objectBytes,
+            int prefixBytes,
+            BiFunction<TailObject, ByteBuf, T> decoder) {
+        return reader.readRange(key, 0, (int) Math.min(objectBytes, prefixBytes), prefix -> {
+                    int indexBytes = readIndexSize(prefix, key, objectBytes);
+                    return indexBytes <= prefix.readableBytes()
+                            ? CompletableFuture.completedFuture(
+                                    decoder.apply(decodeIndex(prefix, key, objectBytes), prefix))
+                            : reader.readRange(
+                                    key,
+                                    0,
+                                    indexBytes,
+                                    index -> decoder.apply(decodeIndex(index, key, objectBytes), index));
+                })
+                .thenCompose(result -> result);
     }
 
     /** Verifies the index in {@code prefix}, the first bytes of an object of {@code objectBytes}. */

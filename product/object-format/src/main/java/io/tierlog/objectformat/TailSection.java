@@ -2,6 +2,7 @@ package io.tierlog.objectformat;
 
 import io.netty.buffer.ByteBuf;
 import io.tierlog.common.format.Checksums;
+import io.tierlog.common.format.CorruptDataException;
 import io.tierlog.common.format.Decoder;
 import io.tierlog.common.format.RecordBatches;
 import io.tierlog.metadata.TailExtent;
@@ -29,10 +30,19 @@ public record TailSection(
         return reader.readRange(key, position, storedBytes, response -> decodeBlocks(response, codec));
     }
 
+    /** Returns whether the readable bytes of {@code stored} have this section's checksum. */
+    public boolean matchesChecksum(ByteBuf stored) {
+        return Checksums.computeCrc32c(stored.nioBuffer()) == checksum;
+    }
+
+    public void verifyChecksum(ByteBuf stored) throws CorruptDataException {
+        Fields.checkEqual(describeSource(), "checksum", Checksums.computeCrc32c(stored.nioBuffer()), checksum);
+    }
+
     /** Verifies the readable bytes of {@code stored}, which are those of this section. */
     public List<TailBlock.Batches> decodeBlocks(ByteBuf stored, BlockCodec codec) throws IOException {
-        String source = "The section at position=%d of key=%s".formatted(position, key);
-        Fields.checkEqual(source, "checksum", Checksums.computeCrc32c(stored.nioBuffer()), checksum);
+        verifyChecksum(stored);
+        String source = describeSource();
         return Decoder.decodeAll("tail section", stored, input -> {
             List<TailBlock.Batches> blocks = new ArrayList<>();
             long offset = extent.startOffset();
@@ -47,5 +57,9 @@ public record TailSection(
             Fields.checkEqual(source, "endOffset", offset, extent.end().endOffset());
             return blocks;
         });
+    }
+
+    private String describeSource() {
+        return "The section at position=" + position + " of key=" + key;
     }
 }

@@ -261,7 +261,7 @@ final class ReplicaRecovery {
                 });
     }
 
-    /** The outcome is irrelevant, since the report is repeated until a writable leader is elected. */
+    /** The outcome is irrelevant, since the report is offered again until a writable leader is elected. The client omits repetitions. */
     void sendReport() {
         controller.sendRequest(compareLog().createReport(cluster.getBrokerId(), cluster.getBrokerEpoch()));
     }

@@ -95,13 +95,13 @@ public final class BrokerTiering {
                 config.uploads().getTailObjectBytes(),
                 tailMaxPutsPerSecond);
         this.tailReplayer = new TailReplayer(
-                brokerId,
                 loop,
                 store,
                 coldReads.createObjectReader("tail-replay"),
                 codec,
                 retryPolicy,
                 retainedCopies,
+                config.coldReads().maxRangeBytes(),
                 config.coldReads().indexCacheBytes());
         this.verifier = new HistoryVerifier(store, health, codec, retryPolicy, loop, coldReads);
         this.components = new PartitionComponents(

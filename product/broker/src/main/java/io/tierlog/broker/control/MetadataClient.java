@@ -46,6 +46,7 @@ public final class MetadataClient implements ControllerClient {
     private static final int STANDBY_HEARTBEAT_TICKS = 10;
 
     private static final int WAIT_LOG_TICKS = 50;
+    private static final int REPORT_CLEANUP_TICKS = 100;
 
     /** Receives the images of a broker. */
     public interface Listener {
@@ -71,6 +72,7 @@ public final class MetadataClient implements ControllerClient {
     private final PositionFile positionFile;
     private final AssignmentFile assignmentFile;
     private final RequestTable requests;
+    private final SentReports sentReports;
     private final ClockMonitor clockMonitor;
     private final ImageFollower follower = new ImageFollower();
     private final List<ControllerLink> links = new ArrayList<>();
@@ -123,6 +125,7 @@ public final class MetadataClient implements ControllerClient {
                 assignmentListener);
         this.clockMonitor = new ClockMonitor(environment.clock(), environment.metrics(), config.controllers());
         this.requests = new RequestTable(loop, environment.clock());
+        this.sentReports = new SentReports(requests::addRequest);
         environment
                 .metrics()
                 .registerGauge(
@@ -143,7 +146,13 @@ public final class MetadataClient implements ControllerClient {
     @SuppressWarnings("unchecked") // The controller answers each request with the result type that it declares.
     public <R> CompletableFuture<R> sendRequest(ControllerRequest<R> request) {
         CompletableFuture<Object> result = new CompletableFuture<>();
-        loop.execute(() -> requests.addRequest(request, result));
+        loop.execute(() -> {
+            if (request instanceof ControllerRequest.ReportLog report) {
+                sentReports.sendReport(report, result);
+            } else {
+                requests.addRequest(request, result);
+            }
+        });
         return (CompletableFuture<R>) result;
     }
 
@@ -221,6 +230,10 @@ public final class MetadataClient implements ControllerClient {
             links.stream()
                     .filter(link -> !link.equals(sessionLink))
                     .forEach(link -> link.sendMessage(createHeartbeat()));
+        }
+        MetadataImage image = follower.getImage();
+        if (image != null && tickCount % REPORT_CLEANUP_TICKS == 0) {
+            sentReports.removeObsoleteReports(image);
         }
         if (!connected && tickCount % WAIT_LOG_TICKS == 0) {
             LOG.warn("No session with an active controller: {}", ControllerLink.formatStatuses(links));
@@ -306,6 +319,7 @@ public final class MetadataClient implements ControllerClient {
                         link,
                         logQuery.apply(partitionId)
                                 .thenApply(hasLog -> new BrokerMessage.LogQueryAnswer(surveyId, hasLog)));
+            case ControllerMessage.RepeatReport(PartitionId partitionId) -> sentReports.removeReport(partitionId);
             case ControllerMessage.ProbeStore _ -> storeProbeRequested = true;
             case ControllerMessage.ReaderList list -> readers = list.readers();
             case ControllerMessage.RegistrationRefused(String reason) ->
@@ -444,6 +458,7 @@ public final class MetadataClient implements ControllerClient {
                 connected = false;
                 readers = List.of();
                 requests.detachSession();
+                sentReports.removeAllReports();
                 selectController();
             }
         }

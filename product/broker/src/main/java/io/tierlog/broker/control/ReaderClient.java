@@ -222,8 +222,10 @@ public final class ReaderClient implements ControllerClient {
                 requests.attachSession(link);
                 joinNextBarrier();
             }
-            case ControllerMessage.ConfirmImage _, ControllerMessage.QueryLog _, ControllerMessage.ProbeStore _ ->
-                throw new IOException("it sent " + message + " to a reader");
+            case ControllerMessage.ConfirmImage _,
+                    ControllerMessage.QueryLog _,
+                    ControllerMessage.RepeatReport _,
+                    ControllerMessage.ProbeStore _ -> throw new IOException("it sent " + message + " to a reader");
             case ControllerMessage.ReaderList list -> {
                 readers = list.readers();
                 publishMetadata();

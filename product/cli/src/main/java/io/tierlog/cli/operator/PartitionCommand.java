@@ -45,6 +45,7 @@ public final class PartitionCommand {
                             + " New records get offsets above a gap after that log, so no offset is reused. A disk that returns later keeps its records, which 'partition export' prints.")
     static final class Recover extends ClientCommand {
         private static final Duration PROGRESS_TIMEOUT = Duration.ofSeconds(60);
+        private static final Duration MAX_PROGRESS_INTERVAL = Duration.ofSeconds(1);
 
         /** A partition whose replicas stay down becomes read-only after 10 s. */
         private static final Duration ELECTION_TIMEOUT = Duration.ofSeconds(15);
@@ -273,6 +274,8 @@ public final class PartitionCommand {
             List<Long> logEndOffsets = List.of();
             while (!pendingOffsets.isEmpty()) {
                 Map<TopicPartition, Long> previousOffsets = pendingOffsets;
+                // Each check describes the whole cluster, which competes with a recovery of many partitions.
+                Thread.sleep(Math.min(pendingOffsets.size(), MAX_PROGRESS_INTERVAL.toMillis()));
                 if (!Polling.waitUntil(
                         PROGRESS_TIMEOUT,
                         () -> !fetchPendingOffsets(client, partitions).equals(previousOffsets))) {

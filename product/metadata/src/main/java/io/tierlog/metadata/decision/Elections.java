@@ -73,6 +73,15 @@ final class Elections {
         }
     }
 
+    void retryElection(PartitionId partitionId) {
+        Partition partition = entry.getImage().getPartition(partitionId);
+        if (partition == null || partition.state().hasWritableLeader()) {
+            entry.getInputs().logReports().removePartition(partitionId);
+        } else {
+            completeChange(new PartitionChange(partitionId, partition));
+        }
+    }
+
     void recordCommittedLogs(List<MetadataRecord.CommittedLogEntry> reports) {
         List<MetadataRecord.CommittedLogEntry> entries = new ArrayList<>();
         for (MetadataRecord.CommittedLogEntry report : reports) {
@@ -341,7 +350,8 @@ final class Elections {
             return;
         }
         if (state.fullyUploaded() && !entry.getImage().unpublishedGaps().containsKey(change.getPartitionId())) {
-            change.electLeaderWithReset(chooseLeader(state, candidates));
+            // The first in the assignment wins among equals, which spares a later move to the preferred leader.
+            change.electLeaderWithReset(Collections.min(candidates, orderByHealth(state)));
         } else if (state.leaderId() == NO_LEADER) {
             change.electReadOnlyLeader(chooseLeader(state, candidates));
         }
@@ -378,15 +388,17 @@ final class Elections {
                 .count();
     }
 
-    /** Prefers a responsive candidate, then one that the most replicas can reach, one that does not lack the store, one that is not demoted, and the fewest leaderships. */
+    /** Prefers the candidate with the fewest leaderships among the first of {@link #orderByHealth}. */
     int chooseLeader(PartitionState state, List<Integer> candidates) {
-        return Collections.min(
-                candidates,
-                Comparator.comparing((Integer brokerId) -> !hasRecentHeartbeat(brokerId))
-                        .thenComparingLong(brokerId -> countCutOffReplicas(state, brokerId))
-                        .thenComparing(this::lacksStore)
-                        .thenComparing(this::isDemoted)
-                        .thenComparingInt(this::getLeaderCount));
+        return Collections.min(candidates, orderByHealth(state).thenComparingInt(this::getLeaderCount));
+    }
+
+    /** Prefers a responsive broker, then one that the most replicas can reach, one that does not lack the store, and one that is not demoted. */
+    private Comparator<Integer> orderByHealth(PartitionState state) {
+        return Comparator.comparing((Integer brokerId) -> !hasRecentHeartbeat(brokerId))
+                .thenComparingLong(brokerId -> countCutOffReplicas(state, brokerId))
+                .thenComparing(this::lacksStore)
+                .thenComparing(this::isDemoted);
     }
 
     private int getLeaderCount(int brokerId) {

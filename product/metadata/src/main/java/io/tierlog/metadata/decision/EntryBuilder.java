@@ -146,6 +146,11 @@ public final class EntryBuilder {
         }
     }
 
+    /** Elects a leader of a partition that has log reports, if that has become possible. */
+    public void retryElection(PartitionId partitionId) {
+        elections.retryElection(partitionId);
+    }
+
     /** Moves the leaderships that no other replica can follow, because the leader's replication port is unreachable. */
     public void replaceUnreachableLeaders() {
         elections.replaceUnreachableLeaders();

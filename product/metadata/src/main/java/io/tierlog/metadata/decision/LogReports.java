@@ -11,14 +11,18 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The latest report of each log whose partition has no writable leader. Brokers repeat them, so a new controller leader starts
+ * The latest report of each log whose partition has no writable leader. Brokers send them again in a new session, so a new controller leader starts
  * with an empty instance. Owned by the thread that decides.
  */
 public final class LogReports {
     private final NavigableMap<PartitionId, Map<Integer, ReportLog>> reports = new TreeMap<>();
+
+    /** The reports that their brokers must send again. */
+    private final List<ReportLog> droppedReports = new ArrayList<>();
 
     /** The brokers that may have a log of the partition of the latest survey. */
     private Map<PartitionId, List<Integer>> possibleHolderIds = Map.of();
@@ -35,7 +39,7 @@ public final class LogReports {
                 brokerIds.add(broker.brokerId());
             }
             if (!answers.containsKey(broker.startId())) {
-                reports.getOrDefault(partitionId, new TreeMap<>()).remove(broker.brokerId());
+                dropReport(partitionId, broker.brokerId());
             }
         }
         possibleHolderIds = Map.of(partitionId, brokerIds);
@@ -50,8 +54,37 @@ public final class LogReports {
         return reports.getOrDefault(partitionId, Map.of()).values();
     }
 
-    public boolean containsReport(ReportLog report) {
-        return report.equals(getReport(report.partitionId(), report.brokerId()));
+    public boolean hasReports() {
+        return !reports.isEmpty();
+    }
+
+    /** Returns up to {@code maxCount} partitions with reports. They follow {@code previousId}, and continue with the first after the last. */
+    public List<PartitionId> listPartitionsAfter(@Nullable PartitionId previousId, int maxCount) {
+        Stream<PartitionId> partitionIds = previousId == null
+                ? reports.keySet().stream()
+                : Stream.concat(
+                        reports.tailMap(previousId, false).keySet().stream(),
+                        reports.headMap(previousId, true).keySet().stream());
+        return partitionIds.limit(maxCount).toList();
+    }
+
+    public List<ReportLog> takeDroppedReports() {
+        List<ReportLog> taken = List.copyOf(droppedReports);
+        droppedReports.clear();
+        return taken;
+    }
+
+    /** Removes the reports of a partition that still has no writable leader. */
+    void dropReports(PartitionId partitionId) {
+        droppedReports.addAll(getReports(partitionId));
+        removePartition(partitionId);
+    }
+
+    private void dropReport(PartitionId partitionId, int brokerId) {
+        ReportLog report = reports.getOrDefault(partitionId, new TreeMap<>()).remove(brokerId);
+        if (report != null) {
+            droppedReports.add(report);
+        }
     }
 
     void addReport(ReportLog report) {

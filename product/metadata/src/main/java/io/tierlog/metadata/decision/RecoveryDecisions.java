@@ -13,6 +13,7 @@ import io.tierlog.metadata.PartitionState;
 import io.tierlog.metadata.RemoteLog;
 import io.tierlog.metadata.RestoreState;
 import io.tierlog.metadata.TailRecovery;
+import io.tierlog.metadata.TailStream;
 import io.tierlog.metadata.rpc.ControllerRequest;
 import io.tierlog.metadata.rpc.PartitionCopies;
 import io.tierlog.metadata.rpc.PartitionCopies.LogCopy;
@@ -60,8 +61,7 @@ final class RecoveryDecisions {
                 .mapToInt(report -> report.position().epoch())
                 .reduce(uploadedEpoch, Math::max);
         List<LogCopy> copies = entry.listReports(partitionId).stream()
-                // Among equal logs the leader's is kept, which spreads the replays over the brokers.
-                .sorted(Comparator.comparing(report -> report.brokerId() != state.leaderId()))
+                .sorted(Comparator.comparing(ControllerRequest.ReportLog::brokerId, orderReplayers(partitionId, state)))
                 .map(report -> describeLog(report, remoteEndOffset, lastEpoch))
                 .toList();
         List<Integer> runningReplicas = entry.filterActiveBrokers(state.replicas());
@@ -81,6 +81,19 @@ final class RecoveryDecisions {
                 DetachedSegments.listHoles(partition.remoteLog()),
                 state.findUnreadableTail(),
                 checks.mayLackLeader(partitionId, state));
+    }
+
+    /**
+     * Orders the brokers with equal logs. A running recovery keeps its broker. Otherwise the replica that wrote the partition's latest tail
+     * objects replays them, so that each stream is read by one broker, and all brokers read in parallel.
+     */
+    private Comparator<Integer> orderReplayers(PartitionId partitionId, PartitionState state) {
+        TailRecovery recovery = state.recovery();
+        TailStream stream = entry.getImage().tail().findLatestSealedStream(partitionId);
+        return Comparator.comparing((Integer brokerId) -> recovery == null || brokerId != recovery.brokerId())
+                .thenComparing(brokerId -> !state.replicas().contains(brokerId))
+                .thenComparing(brokerId -> stream == null || brokerId != stream.brokerId())
+                .thenComparingInt(state.replicas()::indexOf);
     }
 
     /** A log that lacks the {@code lastEpoch} of another one is known to have missed a leader, so only its proven records count. */
@@ -125,7 +138,7 @@ final class RecoveryDecisions {
         }
         if (detachedSegments.attachContiguousSegments(partitionId)) {
             // Objects hold only committed records, unlike a log, so each log must be compared with them first.
-            entry.getInputs().logReports().removePartition(partitionId);
+            entry.getInputs().logReports().dropReports(partitionId);
             throw new RequestException(
                     Errors.REPLICA_NOT_AVAILABLE,
                     "Cannot recover partition %s yet: uploaded segments were added to its history, and the brokers must report their logs again; try again"

@@ -46,6 +46,10 @@ public sealed interface ControllerMessage {
 
     /** The broker answers whether it has a log of the partition, assigned or not. */
     record QueryLog(long surveyId, PartitionId partitionId) implements ControllerMessage {}
+
+    /** The controller has dropped the broker's log report of the partition, so the broker sends its next one even if it is unchanged. */
+    record RepeatReport(PartitionId partitionId) implements ControllerMessage {}
+
     /** Another node cannot write to the store, so the broker probes its own access. Repeated while that lasts. */
     record ProbeStore() implements ControllerMessage {}
 

@@ -1,45 +1,48 @@
 package io.tierlog.tiering.tail;
 
+import io.tierlog.common.OffsetRange;
 import io.tierlog.common.PartitionId;
 import io.tierlog.common.io.EventLoop;
 import io.tierlog.common.io.Futures;
 import io.tierlog.metadata.MetadataImage;
 import io.tierlog.metadata.Partition;
+import io.tierlog.metadata.TailExtent;
 import io.tierlog.metadata.TailRecovery;
+import io.tierlog.metadata.TailStream;
 import io.tierlog.objectformat.BlockCodec;
 import io.tierlog.objectformat.ObjectReader;
-import io.tierlog.objectformat.TailSection;
 import io.tierlog.objectstore.ObjectStore;
 import io.tierlog.storage.LocalLog;
 import io.tierlog.storage.RetainedCopies;
 import io.tierlog.tiering.health.RetryPolicy;
-import io.tierlog.tiering.limit.FairBudget;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntPredicate;
 
 /** Appends the records of sealed streams to the logs that recoveries have chosen on one broker. Thread-safe. */
 public final class TailReplayer {
-    /** Each replay holds a few MiB of batches on the heap. */
-    private static final int MAX_CONCURRENT_REPLAYS = 6;
-
-    private final TailReads reads;
-    private final TailCatalog catalog;
+    private final EventLoop loop;
+    private final BlockCodec codec;
+    private final RetryPolicy retryPolicy;
     private final RetainedCopies retainedCopies;
-    private final FairBudget.Share slots = FairBudget.createUndivided(MAX_CONCURRENT_REPLAYS, 1);
+    private final TailScanner scanner;
 
+    /** {@code memoryBytes} is the heap for downloaded objects. */
     public TailReplayer(
-            int brokerId,
             EventLoop loop,
             ObjectStore store,
             ObjectReader reader,
             BlockCodec codec,
             RetryPolicy retryPolicy,
             RetainedCopies retainedCopies,
-            long indexMemoryBytes) {
+            int maxRangeBytes,
+            long memoryBytes) {
+        this.loop = loop;
+        this.codec = codec;
+        this.retryPolicy = retryPolicy;
         this.retainedCopies = retainedCopies;
-        this.reads = new TailReads(reader, codec, retryPolicy);
-        this.catalog = new TailCatalog(brokerId, loop, store, reads, indexMemoryBytes);
+        this.scanner = new TailScanner(new TailReads(loop, store, reader, retryPolicy, maxRangeBytes), memoryBytes);
     }
 
     /**
@@ -50,68 +53,74 @@ public final class TailReplayer {
      */
     public CompletableFuture<Long> replayTail(
             EventLoop shardLoop, MetadataImage image, LocalLog log, long endOffset, IntPredicate hasCapacity) {
-        CompletableFuture<Long> result = new CompletableFuture<>();
-        result.thenAccept(reachedOffset -> {
-            if (reachedOffset < endOffset) {
-                catalog.discardIndexes();
-            }
-        });
         PartitionId partitionId = log.getPartitionId();
         Partition partition = image.getPartition(partitionId);
         TailRecovery recovery = partition == null ? null : partition.state().recovery();
-        boolean skipsUnreadable = recovery != null && recovery.skipsUnreadable();
-        catalog.enqueuePartition(partitionId);
-        slots.runWithPermit(shardLoop, partitionId, 1, () -> {
-            shardLoop.handleCompletion(
-                    catalog.listSections(image, partitionId),
-                    sections -> {
-                        CompletableFuture<Long> replay = new CompletableFuture<>();
-                        result.whenComplete((_, _) -> replay.cancel(false));
-                        Futures.forwardOutcome(
-                                replay.thenCompose(reachedOffset -> retainSections(
-                                                shardLoop,
-                                                skipsUnreadable ? sections : List.of(),
-                                                reachedOffset,
-                                                result)
-                                        .thenApply(_ -> reachedOffset)),
-                                result);
-                        new TailReplay(shardLoop, reads, log, sections, endOffset, hasCapacity, replay)
-                                .continueReplay();
-                    },
-                    result::completeExceptionally);
-            return result;
-        });
+        CompletableFuture<Long> replay =
+                new TailReplay(shardLoop, scanner, codec, image, log, endOffset, hasCapacity).startReplay();
+        if (recovery == null || !recovery.skipsUnreadable()) {
+            return replay;
+        }
+        CompletableFuture<Long> result = new CompletableFuture<>();
+        result.whenComplete((_, _) -> replay.cancel(false));
+        Futures.forwardOutcome(
+                replay.thenCompose(reachedOffset ->
+                        retainRecords(image, partitionId, reachedOffset, result).thenApply(_ -> reachedOffset)),
+                result);
         return result;
     }
 
-    /** Copies the readable sections that end above {@code offset}, one at a time, and retries until {@code replay} is cancelled. */
-    private CompletableFuture<?> retainSections(
-            EventLoop loop, List<TailSection> sections, long offset, CompletableFuture<?> replay) {
-        CompletableFuture<?> copies = CompletableFuture.allOf();
-        for (TailSection section : sections) {
-            if (section.extent().end().endOffset() > offset) {
-                copies = copies.thenCompose(_ -> Futures.retryOperation(
-                        loop, reads.retryPolicy().createBackoff(), () -> retainSection(loop, section), error -> {
-                            reads.retryPolicy()
-                                    .recordFailure(
-                                            "Retaining a tail object",
-                                            section.extent().partitionId(),
-                                            error);
-                            return !replay.isDone();
-                        }));
+    /** Copies the readable sections that end above {@code offset}, unless {@code replay} is cancelled. */
+    private CompletableFuture<?> retainRecords(
+            MetadataImage image, PartitionId partitionId, long offset, CompletableFuture<?> replay) {
+        List<CompletableFuture<?>> completions = new ArrayList<>();
+        for (TailStream stream : image.tail().streams().values()) {
+            List<TailExtent> extents = stream.listExtents(partitionId);
+            if (TailExtent.findEndOffset(extents, offset) > offset) {
+                long startOffset = extents.stream()
+                        .mapToLong(TailExtent::startOffset)
+                        .min()
+                        .orElseThrow();
+                CompletableFuture<Void> completion = new CompletableFuture<>();
+                replay.whenComplete((_, _) -> completion.complete(null));
+                completions.add(completion);
+                scanner.addSubscription(
+                        image.clusterId(),
+                        stream,
+                        new SectionSubscription(
+                                partitionId,
+                                new OffsetRange(Math.max(offset, startOffset), Long.MAX_VALUE),
+                                sections -> retainSections(sections, completion),
+                                completion));
             }
+        }
+        return CompletableFuture.allOf(completions.toArray(CompletableFuture<?>[]::new));
+    }
+
+    /** Copies one section at a time, and retries until {@code subscription} has ended. */
+    private CompletableFuture<?> retainSections(List<StoredSection> sections, CompletableFuture<?> subscription) {
+        CompletableFuture<?> copies = CompletableFuture.allOf();
+        for (StoredSection section : sections) {
+            copies = copies.thenCompose(_ -> Futures.retryOperation(
+                    loop,
+                    retryPolicy.createBackoff(),
+                    () -> subscription.isDone() ? CompletableFuture.allOf() : retainSection(section),
+                    error -> {
+                        retryPolicy.recordFailure(
+                                "Retaining a tail object", section.getExtent().partitionId(), error);
+                        return true;
+                    }));
         }
         return copies;
     }
 
-    private CompletableFuture<Void> retainSection(EventLoop loop, TailSection section) {
-        return reads.readBlocks(loop, section)
-                .thenCompose(blocks -> CompletableFuture.allOf(blocks.stream()
-                        .map(block -> retainedCopies.retainBatches(
-                                section.extent().partitionId(),
-                                block.startOffset(),
-                                block.end().epoch(),
-                                block.content().nioBuffer()))
-                        .toArray(CompletableFuture<?>[]::new)));
+    private CompletableFuture<Void> retainSection(StoredSection section) {
+        return CompletableFuture.allOf(section.decodeBlocks(codec).stream()
+                .map(block -> retainedCopies.retainBatches(
+                        section.getExtent().partitionId(),
+                        block.startOffset(),
+                        block.end().epoch(),
+                        block.content().nioBuffer()))
+                .toArray(CompletableFuture<?>[]::new));
     }
 }

@@ -21,12 +21,12 @@ class SlowReplayTest {
     @RegisterExtension
     final TestCluster cluster = new TestCluster().setBrokerCount(1).setControllerCount(1);
 
-    /** At 1.5 s per GET, the indexes of 480 objects take 23 s and their sections 45 s, which exceeds the command's 60 s without progress. */
+    /** At 8 s per GET and at most 128 at a time, 1,100 objects take at least 72 s, which exceeds the command's 60 s without progress. */
     @Test
     void waitsForAReplayThatHasUploadedNoSegmentYet() throws Exception {
         TestClients clients = cluster.start();
         clients.createTopic(new NewTopic(PARTITION.topic(), 1, (short) 1));
-        List<String> values = RecoveryData.createValues(0, 480);
+        List<String> values = RecoveryData.createValues(0, 1_100);
         try (var producer = clients.createProducer(Map.of("linger.ms", 0))) {
             for (String value : values) {
                 producer.send(new ProducerRecord<>(PARTITION.topic(), value)).get();
@@ -39,7 +39,7 @@ class SlowReplayTest {
                 "become read-only",
                 partition -> partition.metadata().readOnly());
         cluster.getStoreFaults()
-                .setRules(FaultRule.addLatency(Duration.ofMillis(1500))
+                .setRules(FaultRule.addLatency(Duration.ofSeconds(8))
                         .withMethod("GET")
                         .withUriPattern("/tail/"));
 
