@@ -1,5 +1,6 @@
 package io.tierlog.replication;
 
+import io.tierlog.metadata.MetadataImage;
 import io.tierlog.common.LogPosition;
 import io.tierlog.common.OffsetRange;
 import io.tierlog.common.io.EventLoop;
@@ -59,6 +60,9 @@ final class ReplicaRecovery {
     private final PartitionReplication.Listener listener;
     private @Nullable SegmentRepairer repairer;
     private UploadState uploadState = UploadState.INACTIVE;
+
+    /** The log was cut to what the tail objects confirm. Their epochs cannot confirm a replay that has stopped before their end. */
+    private boolean hasStartedReplay;
 
     /** The leader epoch in which the log's irreplaceable segments were last retained. */
     private int retainedCopyEpoch = LogPosition.NO_EPOCH;
@@ -315,8 +319,12 @@ final class ReplicaRecovery {
             return true;
         }
         long endOffset = recovery.gap().startOffset();
-        LogPosition replayStart =
-                compareLog().findReplayStart(cluster.getImage().tail(), endOffset);
+        MetadataImage image = cluster.getImage();
+        LogPosition replayStart = compareLog()
+                .findReplayStart(
+                        image.tail(),
+                        endOffset,
+                        !hasStartedReplay && image.hasRemoteAcknowledgements(replica.getTopic()));
         if (replayStart != null) {
             prepareReplay(replayStart, endOffset);
             return false;
@@ -382,6 +390,7 @@ final class ReplicaRecovery {
                 log.getEndOffset(),
                 endOffset,
                 log.getPartitionId());
+        hasStartedReplay = true;
         Role.ReplayingTail replaying = new Role.ReplayingTail(listener.replayTail(
                 cluster.getImage(), endOffset, () -> requestRecoveryUploads(UploadState.DURING_REPLAY)));
         roles.setRole(replaying);

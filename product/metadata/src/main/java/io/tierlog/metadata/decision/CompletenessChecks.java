@@ -1,5 +1,6 @@
 package io.tierlog.metadata.decision;
 
+import io.tierlog.common.EpochStart;
 import io.tierlog.common.LogPosition;
 import io.tierlog.common.PartitionId;
 import io.tierlog.metadata.BrokerRegistration;
@@ -63,6 +64,21 @@ final class CompletenessChecks {
                 && report.epochs().stream()
                         .anyMatch(start ->
                                 start.epoch() > storedEnd.epoch() && start.startOffset() < storedEnd.endOffset());
+    }
+
+    /**
+     * Returns the offset from which the reported log is no part of the history, because it has another record where the tail objects end. Only after a
+     * restore does the metadata lack the epochs that show this.
+     */
+    long findUsableEndOffset(ReportLog report) {
+        PartitionId partitionId = report.partitionId();
+        LogPosition sealedEnd = entry.getImage().tail().findSealedEnd(partitionId);
+        return report.provenEndOffset() != Long.MAX_VALUE
+                        && sealedEnd.endOffset() > entry.requirePartition(partitionId).remoteLog().endOffset()
+                        && EpochStart.contradictsRecord(report.epochs(), sealedEnd)
+                        && entry.getImage().hasRemoteAcknowledgements(entry.requireTopic(partitionId.topicId()))
+                ? sealedEnd.endOffset()
+                : Long.MAX_VALUE;
     }
 
     /** Returns whether the reported log is rolled back or has never caught up. */

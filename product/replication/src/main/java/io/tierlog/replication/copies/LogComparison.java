@@ -1,5 +1,6 @@
 package io.tierlog.replication.copies;
 
+import io.tierlog.metadata.TailExtent;
 import static io.tierlog.common.EpochStart.NO_DIVERGENCE;
 
 import io.tierlog.common.EpochStart;
@@ -41,12 +42,12 @@ public record LogComparison(LocalLog log, Partition partition, CommittedLog comm
     /**
      * Returns the position from which the sealed streams of {@code tail} complete this log up to {@code endOffset}, or null if
      * the log needs nothing or they cannot complete it.
+     *
+     * @param prefersBucket whether the tail objects also replace records below the high watermark that may differ from theirs
      */
-    public @Nullable LogPosition findReplayStart(TailStreams tail, long endOffset) {
+    public @Nullable LogPosition findReplayStart(TailStreams tail, long endOffset, boolean prefersBucket) {
         LogPosition remoteEnd = partition.remoteLog().getEndPosition();
-        boolean hasMissedLeader =
-                log.getLastEpoch() < tail.findSealedEnd(log.getPartitionId()).epoch();
-        long offset = Math.min(findContinuationEndOffset(), hasMissedLeader ? findProvenEndOffset() : Long.MAX_VALUE);
+        long offset = Math.min(findContinuationEndOffset(), findTrustedEndOffset(tail, prefersBucket));
         if (offset >= endOffset || tail.findReplayEndOffset(log.getPartitionId(), offset) < endOffset) {
             return null;
         }
@@ -82,6 +83,39 @@ public record LogComparison(LocalLog log, Partition partition, CommittedLog comm
             }
         }
         return segments;
+    }
+
+    /** Returns the offset from which the tail objects may have other records than this log, although the metadata shows no divergence. */
+    private long findTrustedEndOffset(TailStreams tail, boolean prefersBucket) {
+        long provenEndOffset = findProvenEndOffset();
+        long remoteEndOffset = partition.remoteLog().endOffset();
+        LogPosition sealedEnd = tail.findSealedEnd(log.getPartitionId());
+        if (provenEndOffset == Long.MAX_VALUE
+                || sealedEnd.endOffset() <= remoteEndOffset
+                || !EpochStart.contradictsRecord(log.getEpochs(), sealedEnd)) {
+            return Long.MAX_VALUE;
+        }
+        List<TailExtent> extents = tail.listSealedExtents(log.getPartitionId());
+        long offset = extents.stream()
+                .mapToLong(extent -> findCommonEndOffset(extent.end()))
+                .reduce(remoteEndOffset, Math::max);
+        LocalSegment segment = log.findSegment(offset);
+        if (segment != null && offset < log.getHighWatermark()) {
+            // A log cannot be cut below its high watermark, except at the start of a segment.
+            offset = Math.max(remoteEndOffset, segment.getStartOffset());
+        }
+        return prefersBucket && TailExtent.findContiguousEndOffset(extents, offset) >= sealedEnd.endOffset()
+                ? Math.min(offset, provenEndOffset)
+                : provenEndOffset;
+    }
+
+    /** Returns an offset below which this log equals a log that ends at {@code end}: both have the last record from the same leader. */
+    private long findCommonEndOffset(LogPosition end) {
+        return log.getSegments().stream()
+                .filter(segment -> segment.getEpoch() == end.epoch() && segment.getStartOffset() < end.endOffset())
+                .mapToLong(segment -> Math.min(segment.getEndOffset(), end.endOffset()))
+                .max()
+                .orElse(0);
     }
 
     /**

@@ -1,5 +1,9 @@
 package io.tierlog.simulation.knownissues;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import io.tierlog.objectformat.TailKey;
+import io.tierlog.common.LogPosition;
 import static io.tierlog.simulatedio.ExpectedFailures.assertPromise;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -67,6 +71,49 @@ class RestoreIssuesTest extends KnownIssueFixture {
         Map<Long, String> values = consumeValues(orders);
         assertThat(values).containsValue("first");
         assertThat(values).doesNotContainEntry(1L, "uncommitted");
+    }
+
+    /** The surviving disk has committed records that an election among older disks has replaced, and the restore lacks that election. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void prefersTheTailObjectsToTheHighWatermarkOfAReplacedLog(boolean releasesReadAhead) {
+        PartitionId orders = createTopic("orders", FIRST_BROKERS, REMOTE_ACK);
+        produceValue(orders, "first");
+        cluster.flushPartition(orders, false);
+        runForSeconds(5);
+        List<SimulatedDisk.Snapshot> oldDisks = FIRST_BROKERS.stream()
+                .map(brokerId -> getNode(brokerId).getDisk().takeSnapshot())
+                .toList();
+        if (releasesReadAhead) {
+            // The next leader then skips nothing. No consumer reads the replaced records.
+            sendToController(new ControllerRequest.ReleaseReadAhead(List.of(new ControllerRequest.StoredEnd(
+                    orders, new LogPosition(getState(orders).leaderEpoch(), 1)))));
+        }
+        cluster.getControllers().getNodes().forEach(SimulatedNode::crash);
+        store.setOutage(true);
+        for (int index = 0; index < 4; index++) {
+            simulation.await(sendBatch(cluster.connectToBroker(1), orders, createBatch("replaced"), false));
+            runForSeconds(1);
+        }
+        killBrokers(FIRST_BROKERS);
+        SimulatedDisk.Snapshot replacedDisk = getNode(1).getDisk().takeSnapshot();
+        FIRST_BROKERS.forEach(brokerId -> getNode(brokerId).getDisk().restoreSnapshot(oldDisks.get(brokerId - 1)));
+        runForSeconds(1);
+        refuseStoreCalls(call -> call.operation() == StoreCall.Operation.PUT && TailKey.parseKey(call.key()) != null);
+        store.setOutage(false);
+        cluster.getControllers().startControllers();
+        startBrokers(FIRST_BROKERS);
+        runForSeconds(5);
+        refuseStoreCalls(call ->
+                call.operation() == StoreCall.Operation.PUT && call.key().startsWith("metadata/"));
+        long offset = produceValue(orders, "acknowledged");
+        eraseBrokers(FIRST_BROKERS);
+        getNode(1).getDisk().restoreSnapshot(replacedDisk);
+        restoreControllers();
+
+        recoverPartitions();
+
+        assertThat(consumeValues(orders)).isEqualTo(Map.of(0L, "first", offset, "acknowledged"));
     }
 
     @Test
