@@ -50,7 +50,7 @@ record CopiesReport(TopicPartition partition, PartitionCopies allCopies) {
         }
         if (copies.findFirstMissingOffset() < gapStartOffset) {
             lines.add(
-                    "bucket: no readable segment and no tail object has offset %d, so a recovery stops there. If a segment was unreadable during a restore, repair it and restore again"
+                    "bucket: no readable segment has offset %d, and no tail object lists it, so a recovery stops there unless it finds the records in them. If a segment was unreadable during a restore, repair it and restore again"
                             .formatted(copies.findFirstMissingOffset()));
         }
         copies.listLostRanges()

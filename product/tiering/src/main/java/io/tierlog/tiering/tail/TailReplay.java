@@ -61,7 +61,7 @@ final class TailReplay {
 
     /**
      * The latest end first. Several leaders may have uploaded the same offsets. Their records differ only after an unnoticed rollback of
-     * every disk, and the later epoch is then the history.
+     * every disk, and the later epoch is then the history. The ranges below the listed extents follow.
      */
     private final List<Source> sources = new ArrayList<>();
 
@@ -92,6 +92,11 @@ final class TailReplay {
             stream.listExtents(log.getPartitionId()).forEach(extent -> sources.add(new Source(stream, extent)));
         }
         sources.sort(Comparator.comparing(Source::getEnd).reversed());
+        // A stream stops listing records soon after their segment is committed, but a restore can lack that segment.
+        for (Source source : List.copyOf(sources)) {
+            LogPosition start = new LogPosition(source.getEnd().epoch(), source.extent.startOffset());
+            sources.add(new Source(source.stream, new TailExtent(log.getPartitionId(), 0, start)));
+        }
     }
 
     /** Returns the end offset that the log reaches. A cancellation on the loop ends all changes of the log. */

@@ -1,5 +1,7 @@
 package io.tierlog.simulation.knownissues;
 
+import java.util.Comparator;
+import io.tierlog.objectformat.TailKey;
 import static io.tierlog.simulatedio.ExpectedFailures.assertPromise;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -15,6 +17,9 @@ import org.junit.jupiter.api.Test;
 
 /** Every disk is lost together with a partition's only segment, which no snapshot has. Tail objects have a later record. */
 class LostNewestSegmentTest extends KnownIssueFixture {
+    /** The tail object with the record of the segment. */
+    private String firstTailKey;
+
     @Test
     void replaysTheRecordsOfTheSegmentFromTailObjects() {
         PartitionId orders = loseSegmentAndDisks(1);
@@ -27,6 +32,7 @@ class LostNewestSegmentTest extends KnownIssueFixture {
     @Test
     void stopsAtAHoleAndRetainsTheTailAboveIt() {
         PartitionId orders = loseSegmentAndDisks(130);
+        store.getBucket().removeObject(firstTailKey);
         startBrokers(ALL_BROKERS);
         runForSeconds(15);
 
@@ -46,23 +52,12 @@ class LostNewestSegmentTest extends KnownIssueFixture {
     }
 
     @Test
-    @ExpectedFailure("After two minutes without a snapshot, a stream no longer lists the records of a lost segment")
     void replaysTheRecordsOfTheSegmentAfterALongSnapshotOutage() {
         PartitionId orders = loseSegmentAndDisks(130);
-        startBrokers(ALL_BROKERS);
-        runForSeconds(15);
-        sendToController(new ControllerRequest.RecoverPartition(orders));
-        runForSeconds(15);
-        if (!getState(orders).hasWritableLeader()) {
-            sendToController(new ControllerRequest.RecoverPartition(
-                    orders, List.of(), /* provenOnly= */ false, /* keepUnproven= */ false, /* skipUnreadable= */ true));
-        }
-        produceValue(orders, "later");
 
-        Map<Long, String> values = consumeValues(orders);
+        recoverPartitions();
 
-        assertThat(values).containsValue("later");
-        assertPromise(() -> assertThat(values).containsValues("first", "second"));
+        assertThat(consumeValues(orders).values()).containsExactly("first", "second");
     }
 
     /** After the segment's upload, snapshots keep failing for {@code delaySeconds} before the next record. */
@@ -75,6 +70,10 @@ class LostNewestSegmentTest extends KnownIssueFixture {
         refuseStoreCalls(call ->
                 call.operation() == StoreCall.Operation.PUT && call.key().startsWith("metadata/"));
         produceValue(orders, "first");
+        firstTailKey = store.getBucket().getKeys().stream()
+                .filter(tailKey -> TailKey.parseKey(tailKey) != null)
+                .max(Comparator.comparingLong(TailKey::parseSequence))
+                .orElseThrow();
         simulation.runUntil(() -> getRemoteLog(orders).endOffset() == 1);
         String key = ObjectKeys.formatSegmentKey(
                 cluster.getImage().clusterId(),
