@@ -1,10 +1,10 @@
 package io.tierlog.replication;
 
-import io.tierlog.metadata.MetadataImage;
 import io.tierlog.common.LogPosition;
 import io.tierlog.common.OffsetRange;
 import io.tierlog.common.io.EventLoop;
 import io.tierlog.common.io.NodeEnvironment;
+import io.tierlog.metadata.MetadataImage;
 import io.tierlog.metadata.PartitionState;
 import io.tierlog.metadata.TailRecovery;
 import io.tierlog.metadata.rpc.ControllerClient;

@@ -98,7 +98,8 @@ final class RecoveryDecisions {
 
     /** A log that lacks the {@code lastEpoch} of another one is known to have missed a leader, so only its proven records count. */
     private LogCopy describeLog(ControllerRequest.ReportLog report, long remoteEndOffset, int lastEpoch) {
-        long endOffset = Math.max(remoteEndOffset, Math.min(report.recoverableEndOffset(), checks.findUsableEndOffset(report)));
+        long endOffset =
+                Math.max(remoteEndOffset, Math.min(report.recoverableEndOffset(), checks.findUsableEndOffset(report)));
         long provenEndOffset = Math.clamp(report.provenEndOffset(), remoteEndOffset, endOffset);
         return new LogCopy(
                 report.brokerId(),

@@ -1,6 +1,5 @@
 package io.tierlog.replication.copies;
 
-import io.tierlog.metadata.TailExtent;
 import static io.tierlog.common.EpochStart.NO_DIVERGENCE;
 
 import io.tierlog.common.EpochStart;
@@ -10,6 +9,7 @@ import io.tierlog.metadata.CommittedLog;
 import io.tierlog.metadata.Partition;
 import io.tierlog.metadata.PartitionState;
 import io.tierlog.metadata.RemoteLog;
+import io.tierlog.metadata.TailExtent;
 import io.tierlog.metadata.TailRecovery;
 import io.tierlog.metadata.TailStreams;
 import io.tierlog.metadata.rpc.ControllerRequest;

@@ -1,16 +1,14 @@
 package io.tierlog.simulation.knownissues;
 
-import java.util.Comparator;
-import io.tierlog.objectformat.TailKey;
-import static io.tierlog.simulatedio.ExpectedFailures.assertPromise;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tierlog.common.OffsetRange;
 import io.tierlog.common.PartitionId;
 import io.tierlog.metadata.rpc.ControllerRequest;
 import io.tierlog.objectformat.ObjectKeys;
-import io.tierlog.simulatedio.ExpectedFailure;
+import io.tierlog.objectformat.TailKey;
 import io.tierlog.simulatedio.StoreCall;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;

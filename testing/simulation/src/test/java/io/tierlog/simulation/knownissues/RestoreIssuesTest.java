@@ -1,16 +1,14 @@
 package io.tierlog.simulation.knownissues;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import io.tierlog.objectformat.TailKey;
-import io.tierlog.common.LogPosition;
 import static io.tierlog.simulatedio.ExpectedFailures.assertPromise;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tierlog.common.LogPosition;
 import io.tierlog.common.PartitionId;
 import io.tierlog.coordinator.state.CommitSender;
 import io.tierlog.metadata.rpc.ControllerRequest;
 import io.tierlog.objectformat.ObjectKeys;
+import io.tierlog.objectformat.TailKey;
 import io.tierlog.simulatedio.ExpectedFailure;
 import io.tierlog.simulatedio.SimulatedBucket;
 import io.tierlog.simulatedio.SimulatedDisk;
@@ -27,6 +25,8 @@ import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.apache.kafka.common.utils.Utils;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Open bugs of {@code restore}. */
 class RestoreIssuesTest extends KnownIssueFixture {
