@@ -73,4 +73,4 @@ So do the reservations that size a recovery's gap.
 ## Found on the way
 
 An election compared positions, so a log of a later epoch passed although that epoch had replaced a record of the bucket. Before a restore, the committed offsets in the metadata hid that. Reports now carry their epochs.
-A recovery after a restore still trusts a log up to its own high watermark. By reasoning, that can be wrong only after two rollbacks of every disk with a store outage between them; it was not reproduced.
+A recovery after a restore still trusted a log up to its own high watermark, which was [a bug](bugs/recovery-trusts-replaced-high-watermark.md).

@@ -10,5 +10,7 @@
   Serving them above a gap was rejected, from the code: without a segment's footer, an abort marker in the hole is unknown, and the producer's next commit would expose the aborted records.
 - **Test.** The first two tests of `LostNewestSegmentTest` fail without the fix. `SimulatedTailTest.replaysTheTailObjectsAboveAHoleInTheSegments` removes tail objects that their stream now still lists, so its operator adds `--skip-unreadable`; it expects the same gaps.
 - **Cost.** One entry in each tail object for each partition that has become idle in the last two minutes.
-- **What remains.** After two minutes without a snapshot, the segment's own records are lost with it, even if their tail objects exist. A recovery does not read the footer again; a second `restore` does.
-- **Expected to fail.** `LostNewestSegmentTest.replaysTheRecordsOfTheSegmentAfterALongSnapshotOutage`.
+- **A second fix.** After two minutes without a snapshot, the stream no longer lists the segment's records, although its objects have them. A replay now also searches a stream below the extents that it lists.
+  `replaysTheRecordsOfTheSegmentAfterALongSnapshotOutage` failed before.
+- **What remains.** If that stream has no later record of the partition, nothing tells the recovery of the lost segment. The broker would have to list an extent until it knows that a snapshot has the segment, and no message tells it that.
+- **Expected to fail.** `LostNewestSegmentTest.replaysTheLostSegmentOfAnIdlePartitionAfterALongSnapshotOutage`.

@@ -17,5 +17,8 @@ script now passes.
 **Cost.** A longer replay. If a tail object in it is unreadable, the recovery stops until `--skip-unreadable`, also where an intact segment has those records. Kept streams
 make every `topic purge` wait until the object is put back, given up or expired.
 
-**What remains.** If the leader's log starts above the damaged segment, or a hole precedes it, the tail objects are kept but not replayed, and no command reads them.
-A replay only appends to a log, so this needs a new repair path, which was not attempted. `rebuildsAnEvictedSegmentFromTailObjects` is expected to fail.
+**A second fix.** If the leader's log starts above the damaged segment, or a hole precedes it, no recovery replays the kept tail objects. The scrubber now takes the batches of the damaged chunks from them, and rewrites the
+object if they encode to the committed checksums. `rebuildsAnEvictedSegmentFromTailObjects` failed before. Two designs were rejected, from the code. Forcing a recovery would make an intact partition read-only. Streaming
+the whole segment from the tail objects into the upload would hold a scan while it waits for upload memory, and the reverse, which can deadlock.
+
+**What remains.** The chunks are rebuilt on the heap, so a repair ends at 16 MiB of damaged batches. It also needs the object's own footer and producer state.

@@ -18,4 +18,4 @@ following ones. It drops the sections that the seal found redundant.
 **Remains.** A replay still needs one GET for each partition in each object, so its time grows with the number of writes and not only with their size. In one run on 6 CPUs that other tests overloaded,
 150 s of 15,000 records/s to 600 partitions left 8,142 objects with 1.36 million sections. `partition recover` took 410 s, and all 2,199,615 acknowledged records were read afterwards.
 
-**Expected to fail.** `StoreCallIssuesTest.readsATailObjectLessOftenThanItHasPartitions`.
+**Superseded.** [One pass over each stream](../tail-replay.md) replaced the catalog and its test.

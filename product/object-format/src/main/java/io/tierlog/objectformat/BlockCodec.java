@@ -19,7 +19,7 @@ public final class BlockCodec {
         this.zstd = new ZstdCodec(allocator);
     }
 
-    BatchBlockEncoder createBatchEncoder() {
+    public BatchBlockEncoder createBatchEncoder() {
         return new BatchBlockEncoder(zstd);
     }
 

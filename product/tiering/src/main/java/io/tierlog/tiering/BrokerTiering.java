@@ -73,6 +73,15 @@ public final class BrokerTiering {
                 new UploadClient(store, health, uploadGate, controller, retryPolicy, environment::generateId);
         this.coldReads = new ColdReads(
                 environment, config.coldReads(), config.chunkBytes(), store, health, codec, loop, hasUploadPriority);
+        this.tailReplayer = new TailReplayer(
+                loop,
+                store,
+                coldReads.createObjectReader("tail-replay"),
+                codec,
+                retryPolicy,
+                retainedCopies,
+                config.coldReads().maxRangeBytes(),
+                config.coldReads().indexCacheBytes());
         this.scrubber = new Scrubber(
                 environment,
                 config.scrub(),
@@ -81,7 +90,7 @@ public final class BrokerTiering {
                 codec,
                 retryPolicy,
                 coldReads,
-                new ObjectRepair(uploadResources, uploadClient, codec),
+                new ObjectRepair(uploadResources, uploadClient, codec, tailReplayer),
                 hasUploadPriority);
         this.tailUploader = new TailUploader(
                 brokerId,
@@ -94,15 +103,6 @@ public final class BrokerTiering {
                 config.chunkBytes(),
                 config.uploads().getTailObjectBytes(),
                 tailMaxPutsPerSecond);
-        this.tailReplayer = new TailReplayer(
-                loop,
-                store,
-                coldReads.createObjectReader("tail-replay"),
-                codec,
-                retryPolicy,
-                retainedCopies,
-                config.coldReads().maxRangeBytes(),
-                config.coldReads().indexCacheBytes());
         this.verifier = new HistoryVerifier(store, health, codec, retryPolicy, loop, coldReads);
         this.components = new PartitionComponents(
                 controller,

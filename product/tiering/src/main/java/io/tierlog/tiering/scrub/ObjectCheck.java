@@ -233,7 +233,9 @@ final class ObjectCheck {
                     if (error == null) {
                         repairedObjectCount.increment();
                         LOG.warn(
-                                "Repaired key={} from the local segment. The damage was: {}", key, damage.getMessage());
+                                "Repaired key={} from the local segment or from tail objects. The damage was: {}",
+                                key,
+                                damage.getMessage());
                     } else {
                         LOG.error(
                                 "key={} with the offsets [{}, {}) of topic={} is damaged ({}) and was not repaired: {}",

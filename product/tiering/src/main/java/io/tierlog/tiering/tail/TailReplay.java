@@ -3,6 +3,7 @@ package io.tierlog.tiering.tail;
 import io.netty.buffer.ByteBuf;
 import io.tierlog.common.LogPosition;
 import io.tierlog.common.OffsetRange;
+import io.tierlog.common.PartitionId;
 import io.tierlog.common.format.CorruptDataException;
 import io.tierlog.common.format.RecordBatches;
 import io.tierlog.common.io.EventLoop;
@@ -11,7 +12,6 @@ import io.tierlog.metadata.TailExtent;
 import io.tierlog.metadata.TailStream;
 import io.tierlog.objectformat.BlockCodec;
 import io.tierlog.objectformat.TailBlock;
-import io.tierlog.storage.LocalLog;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -19,11 +19,9 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.IntPredicate;
 
 /**
- * One run of {@link TailReplayer#replayTail}. It subscribes to one stream after the other, and recreates the epoch markers and segment
- * boundaries. Owned by the shard's event loop.
+ * One run of {@link TailReplayer#replayBatches}, which subscribes to one stream after the other. Owned by the shard's event loop.
  */
 final class TailReplay {
     private static final Duration CAPACITY_POLL_INTERVAL = Duration.ofMillis(10);
@@ -54,9 +52,9 @@ final class TailReplay {
     private final TailScanner scanner;
     private final BlockCodec codec;
     private final UUID clusterId;
-    private final LocalLog log;
+    private final PartitionId partitionId;
+    private final ReplayTarget target;
     private final long endOffset;
-    private final IntPredicate hasCapacity;
     private final CompletableFuture<Long> result = new CompletableFuture<>();
 
     /**
@@ -70,7 +68,7 @@ final class TailReplay {
     /** The subscription ends here. */
     private long stopOffset;
 
-    /** The size of the batch that the log has last refused. */
+    /** The size of the batch that the target has last refused. */
     private int refusedBytes;
 
     TailReplay(
@@ -78,28 +76,28 @@ final class TailReplay {
             TailScanner scanner,
             BlockCodec codec,
             MetadataImage image,
-            LocalLog log,
-            long endOffset,
-            IntPredicate hasCapacity) {
+            PartitionId partitionId,
+            ReplayTarget target,
+            long endOffset) {
         this.loop = loop;
         this.scanner = scanner;
         this.codec = codec;
         this.clusterId = image.clusterId();
-        this.log = log;
+        this.partitionId = partitionId;
+        this.target = target;
         this.endOffset = endOffset;
-        this.hasCapacity = hasCapacity;
         for (TailStream stream : image.tail().streams().values()) {
-            stream.listExtents(log.getPartitionId()).forEach(extent -> sources.add(new Source(stream, extent)));
+            stream.listExtents(partitionId).forEach(extent -> sources.add(new Source(stream, extent)));
         }
         sources.sort(Comparator.comparing(Source::getEnd).reversed());
         // A stream stops listing records soon after their segment is committed, but a restore can lack that segment.
         for (Source source : List.copyOf(sources)) {
             LogPosition start = new LogPosition(source.getEnd().epoch(), source.extent.startOffset());
-            sources.add(new Source(source.stream, new TailExtent(log.getPartitionId(), 0, start)));
+            sources.add(new Source(source.stream, new TailExtent(partitionId, 0, start)));
         }
     }
 
-    /** Returns the end offset that the log reaches. A cancellation on the loop ends all changes of the log. */
+    /** Returns the end offset that the target reaches. A cancellation on the loop ends all changes of the target. */
     CompletableFuture<Long> startReplay() {
         result.whenComplete((_, _) -> subscription.complete(null));
         subscribeToNextSource();
@@ -111,14 +109,14 @@ final class TailReplay {
     private void pollDisk() {
         loop.schedule(DISK_POLL_INTERVAL, () -> {
             if (!result.isDone()) {
-                boolean _ = hasCapacity.test(0);
+                target.hasCapacity(0);
                 pollDisk();
             }
         });
     }
 
     private void subscribeToNextSource() {
-        long offset = log.getEndOffset();
+        long offset = getNextOffset();
         stopOffset = endOffset;
         for (Source source : offset < endOffset ? sources : List.<Source>of()) {
             if (source.extent.startOffset() > offset) {
@@ -139,8 +137,8 @@ final class TailReplay {
                 clusterId,
                 source.stream,
                 new SectionSubscription(
-                        log.getPartitionId(),
-                        new OffsetRange(log.getEndOffset(), stopOffset),
+                        partitionId,
+                        new OffsetRange(getNextOffset(), stopOffset),
                         sections -> {
                             CompletableFuture<Void> delivery = new CompletableFuture<>();
                             loop.execute(() -> appendSections(new ArrayDeque<>(sections), completion, delivery));
@@ -151,8 +149,8 @@ final class TailReplay {
                 completion,
                 _ -> {
                     if (!result.isDone()) {
-                        if (log.getEndOffset() < stopOffset) {
-                            source.unreadableOffset = log.getEndOffset();
+                        if (getNextOffset() < stopOffset) {
+                            source.unreadableOffset = getNextOffset();
                         }
                         subscribeToNextSource();
                     }
@@ -166,7 +164,7 @@ final class TailReplay {
         long decodedBytes = 0;
         while (!sections.isEmpty() && !completion.isDone()) {
             StoredSection section = sections.getFirst();
-            long offset = log.getEndOffset();
+            long offset = getNextOffset();
             // An object that repeats a block also repeats all later ones, so a section above a hole is not kept.
             if (section.getExtent().startOffset() <= offset
                     && offset < section.getExtent().end().endOffset()) {
@@ -174,7 +172,7 @@ final class TailReplay {
                     loop.execute(() -> appendSections(sections, completion, delivery));
                     return;
                 }
-                if ((refusedBytes > 0 && !hasCapacity.test(refusedBytes))
+                if ((refusedBytes > 0 && !target.hasCapacity(refusedBytes))
                         || !section.decodeBlocks(codec).stream().allMatch(this::tryAppendBlock)) {
                     loop.schedule(CAPACITY_POLL_INTERVAL, () -> appendSections(sections, completion, delivery));
                     return;
@@ -182,45 +180,38 @@ final class TailReplay {
                 decodedBytes += section.section().sizeBytes();
             }
             sections.removeFirst();
-            if (log.getEndOffset() >= stopOffset) {
+            if (getNextOffset() >= stopOffset) {
                 completion.complete(null);
             }
         }
         delivery.complete(null);
     }
 
-    /** Appends the batches of {@code block} that continue the log below {@link #stopOffset}, and returns false if it has no capacity for one. */
+    /** Appends the batches of {@code block} that continue the target below {@link #stopOffset}, and returns false if it has no capacity for one. */
     private boolean tryAppendBlock(TailBlock.Batches block) {
         ByteBuf content = block.content();
         while (content.isReadable()
                 && !result.isDone()
-                && log.getEndOffset() < stopOffset
-                && block.end().epoch() >= log.getLastEpoch()) {
+                && getNextOffset() < stopOffset
+                && block.end().epoch() >= target.getEndPosition().epoch()) {
             ByteBuf batch = content.readSlice(RecordBatches.getSizeBytes(content, content.readerIndex()));
-            if (RecordBatches.getBaseOffset(batch, 0) == log.getEndOffset()) {
-                if (!hasCapacity.test(batch.readableBytes())) {
+            if (RecordBatches.getBaseOffset(batch, 0) == getNextOffset()) {
+                if (!target.hasCapacity(batch.readableBytes())) {
                     refusedBytes = batch.readableBytes();
                     return false;
                 }
                 refusedBytes = 0;
-                appendBatch(block, batch);
+                try {
+                    target.appendBatch(block, batch);
+                } catch (CorruptDataException e) {
+                    result.completeExceptionally(e);
+                }
             }
         }
         return true;
     }
 
-    private void appendBatch(TailBlock.Batches block, ByteBuf batch) {
-        if (block.end().epoch() > log.getLastEpoch()) {
-            log.appendEpochMarker(block.end().epoch());
-        } else if (block.startsSegment() && block.startOffset() == log.getEndOffset()) {
-            log.closeSegment();
-        }
-        try {
-            log.appendAsFollower(batch);
-            // Tail objects hold only committed records.
-            log.advanceHighWatermark(log.getEndOffset());
-        } catch (CorruptDataException e) {
-            result.completeExceptionally(e);
-        }
+    private long getNextOffset() {
+        return target.getEndPosition().endOffset();
     }
 }

@@ -20,7 +20,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntPredicate;
 
-/** Appends the records of sealed streams to the logs that recoveries have chosen on one broker. Thread-safe. */
+/** Reads the records of sealed streams for the recoveries and repairs of one broker. Thread-safe. */
 public final class TailReplayer {
     private final EventLoop loop;
     private final BlockCodec codec;
@@ -57,7 +57,7 @@ public final class TailReplayer {
         Partition partition = image.getPartition(partitionId);
         TailRecovery recovery = partition == null ? null : partition.state().recovery();
         CompletableFuture<Long> replay =
-                new TailReplay(shardLoop, scanner, codec, image, log, endOffset, hasCapacity).startReplay();
+                replayBatches(shardLoop, image, partitionId, new LogReplayTarget(log, hasCapacity), endOffset);
         if (recovery == null || !recovery.skipsUnreadable()) {
             return replay;
         }
@@ -68,6 +68,12 @@ public final class TailReplayer {
                         retainRecords(image, partitionId, reachedOffset, result).thenApply(_ -> reachedOffset)),
                 result);
         return result;
+    }
+
+    /** Appends the batches below {@code endOffset} to {@code target}, up to the first unreadable one, and returns the end offset that it has reached. */
+    public CompletableFuture<Long> replayBatches(
+            EventLoop shardLoop, MetadataImage image, PartitionId partitionId, ReplayTarget target, long endOffset) {
+        return new TailReplay(shardLoop, scanner, codec, image, partitionId, target, endOffset).startReplay();
     }
 
     /** Copies the readable sections that end above {@code offset}, unless {@code replay} is cancelled. */

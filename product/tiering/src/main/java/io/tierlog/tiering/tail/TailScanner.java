@@ -41,14 +41,19 @@ final class TailScanner {
         this.memoryBytes = memoryBytes;
     }
 
-    /** Adds {@code subscription} to the next scan of {@code stream}. An earlier one of its partition must have ended. */
+    /** Adds {@code subscription} to the next scan of {@code stream} that has no other one of its partition. */
     void addSubscription(UUID clusterId, TailStream stream, SectionSubscription subscription) {
         loop.execute(() -> {
-            pendingScansByStreamId
+            Map<PartitionId, SectionSubscription> subscriptions = pendingScansByStreamId
                     .computeIfAbsent(stream.streamId(), _ -> new PendingScan(clusterId, stream, new LinkedHashMap<>()))
-                    .subscriptions()
-                    .put(subscription.partitionId(), subscription);
-            scheduleScan();
+                    .subscriptions();
+            SectionSubscription previous = subscriptions.get(subscription.partitionId());
+            if (previous == null || previous.completion().isDone()) {
+                subscriptions.put(subscription.partitionId(), subscription);
+                scheduleScan();
+            } else {
+                previous.completion().whenComplete((_, _) -> addSubscription(clusterId, stream, subscription));
+            }
         });
     }
 

@@ -1,37 +1,53 @@
 package io.tierlog.tiering.upload;
 
 import io.tierlog.common.OffsetRange;
+import io.tierlog.common.io.Futures;
 import io.tierlog.metadata.PageReference;
 import io.tierlog.metadata.RemoteSegment;
 import io.tierlog.metadata.rpc.ControllerRequest;
 import io.tierlog.objectformat.BlockCodec;
+import io.tierlog.objectformat.Chunk;
 import io.tierlog.objectformat.ManifestPages;
 import io.tierlog.objectformat.ObjectReader;
 import io.tierlog.objectformat.SegmentFooter;
+import io.tierlog.objectformat.StoredBlock;
 import io.tierlog.storage.LocalSegment;
 import io.tierlog.tiering.context.RemoteChain;
 import io.tierlog.tiering.context.TieringInputs;
 import io.tierlog.tiering.health.StoreHealth;
+import io.tierlog.tiering.tail.TailReplayer;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Rewrites a damaged segment object under its own key, from the local segment. The write that makes it visible is sent
+ * Rewrites a damaged segment object under its own key, from the local segment or from sealed tail objects. The write that makes it visible is sent
  * only if the new bytes equal the committed ones, so concurrent readers, cached footers and late writes stay correct.
  */
 public final class ObjectRepair {
     private static final Duration TIMEOUT = Duration.ofMinutes(30);
     private static final Duration WATCH_INTERVAL = Duration.ofMillis(200);
 
+    /** The most uncompressed bytes of one object that a repair takes from tail objects. They are on the heap. */
+    private static final long MAX_REPLAYED_BYTES = 16 << 20;
+
     private final UploadResources resources;
     private final UploadClient client;
     private final BlockCodec codec;
+    private final TailReplayer tailReplayer;
 
-    public ObjectRepair(UploadResources resources, UploadClient client, BlockCodec codec) {
+    /** The segments that the tail objects could not repair. Each further attempt would read a whole stream again. */
+    private final Set<UUID> unreplayableSegmentIds = ConcurrentHashMap.newKeySet();
+
+    public ObjectRepair(UploadResources resources, UploadClient client, BlockCodec codec, TailReplayer tailReplayer) {
+        this.tailReplayer = tailReplayer;
         this.resources = resources;
         this.client = client;
         this.codec = codec;
@@ -40,7 +56,7 @@ public final class ObjectRepair {
     /** Called and completed on the replica's event loop, as are the calls of {@code reader}. */
     public CompletableFuture<?> repairObject(TieringInputs replica, RemoteSegment entry, ObjectReader reader) {
         if (findLocalCopy(replica, entry) == null) {
-            return createMissingCopyFailure();
+            return hasTailCopy(replica, entry) ? repairFromTail(replica, entry, reader) : createMissingCopyFailure();
         }
         ObjectUpload upload = new ObjectUpload(client, replica, entry.toUpload());
         RepairInputs cachedInputs = resources.repairInputs.findInputs(entry.segmentId());
@@ -77,6 +93,57 @@ public final class ObjectRepair {
                         replica.getPartitionId(),
                         new ControllerRequest.ReportObjectCheck(replica.getPartitionId(), offsets, isDamaged))
                 : CompletableFuture.allOf();
+    }
+
+    private boolean hasTailCopy(TieringInputs replica, RemoteSegment entry) {
+        return isRetained(replica, entry)
+                && entry.hasFooter()
+                && !entry.isCompacted()
+                && !unreplayableSegmentIds.contains(entry.segmentId())
+                && replica.getImage().tail().listSealedExtents(replica.getPartitionId()).stream()
+                        .anyMatch(extent -> extent.startOffset() < entry.endOffset()
+                                && entry.startOffset() < extent.end().endOffset());
+    }
+
+    /** The replay precedes the upload, so that neither holds its resources while it waits for the other. */
+    private CompletableFuture<?> repairFromTail(TieringInputs replica, RemoteSegment entry, ObjectReader reader) {
+        ObjectUpload upload = new ObjectUpload(client, replica, entry.toUpload());
+        return SegmentFooter.readCommittedFooter(reader, upload.getKey(), entry)
+                .thenCompose(footer -> PatchedSegment.findDamagedChunks(reader, footer)
+                        .thenCompose(chunks -> replayChunks(replica, entry, chunks))
+                        .thenApply(replacements -> new PatchedSegment(reader, footer, entry, replacements)))
+                .thenCompose(content -> {
+                    CompletableFuture<?> transfer =
+                            ObjectTransfer.transferObject(resources, replica, upload, content, entry.objectSizeBytes());
+                    watchTransfer(replica, entry, upload, transfer, TIMEOUT);
+                    return transfer.thenCompose(_ -> upload.reportFailedPut(entry));
+                });
+    }
+
+    private CompletableFuture<Map<StoredBlock, byte[]>> replayChunks(
+            TieringInputs replica, RemoteSegment entry, List<Chunk> chunks) {
+        long sizeBytes =
+                chunks.stream().mapToLong(chunk -> chunk.block().sizeBytes()).sum();
+        if (chunks.isEmpty() || sizeBytes > MAX_REPLAYED_BYTES) {
+            return CompletableFuture.failedFuture(new IOException(
+                    "this broker has no intact local copy, and tail objects replace only 1 to %d bytes of batches; damagedBytes=%d"
+                            .formatted(MAX_REPLAYED_BYTES, sizeBytes)));
+        }
+        ChunkCollector collector = new ChunkCollector(chunks, entry.dataEpoch());
+        return tailReplayer
+                .replayBatches(
+                        replica.getEventLoop(),
+                        replica.getImage(),
+                        replica.getPartitionId(),
+                        collector,
+                        chunks.getLast().endOffset())
+                .thenCompose(_ -> Futures.completeOn(
+                        replica.getEventLoop(), resources.selectWorker().submit(() -> collector.encodeChunks(codec))))
+                .whenComplete((_, error) -> {
+                    if (error != null) {
+                        unreplayableSegmentIds.add(entry.segmentId());
+                    }
+                });
     }
 
     private static CompletableFuture<RemoteSegment> createMissingCopyFailure() {

@@ -1,17 +1,21 @@
 package io.tierlog.simulation.knownissues;
 
-import static io.tierlog.simulatedio.ExpectedFailures.assertPromise;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tierlog.common.OffsetRange;
 import io.tierlog.common.PartitionId;
+import io.tierlog.metadata.RemoteSegment;
 import io.tierlog.metadata.rpc.ControllerRequest;
+import io.tierlog.objectformat.Chunk;
 import io.tierlog.objectformat.ObjectKeys;
-import io.tierlog.simulatedio.ExpectedFailure;
+import io.tierlog.objectformat.SegmentFooter;
 import io.tierlog.simulatedio.SimulatedDisk;
 import io.tierlog.simulatedio.StoreCall;
+import java.io.IOException;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -102,7 +106,10 @@ class DamagedSegmentRestoreTest extends KnownIssueFixture {
 
     @Test
     void keepsTheTailObjectsOfAnEvictedSegmentUntilItIsDiscarded() {
-        List<String> tailKeys = restoreWithEvictedSegmentAndTailObjects();
+        List<String> tailKeys = writeEvictedSegmentAndTailObjects();
+        // Damage of its records prevents the repair.
+        store.getBucket().corruptObject(tailKeys.get(1), store.getBucket().findObject(tailKeys.get(1)).length - 1);
+        restoreWithDamagedSegment();
         assertThat(store.getBucket().getKeys()).containsAll(tailKeys);
 
         sendToController(new ControllerRequest.DiscardObject(orders, new OffsetRange(1, 2)));
@@ -112,13 +119,47 @@ class DamagedSegmentRestoreTest extends KnownIssueFixture {
     }
 
     @Test
-    @ExpectedFailure("After a restore, a damaged segment that the leader has evicted is not rebuilt from tail objects")
     void rebuildsAnEvictedSegmentFromTailObjects() {
-        restoreWithEvictedSegmentAndTailObjects();
+        List<String> tailKeys = writeEvictedSegmentAndTailObjects();
+        byte[] content = store.getBucket().findObject(findSegmentKey(1)).clone();
 
-        Map<Long, String> values = consumeValues(orders);
-        assertThat(values).containsValue("first");
-        assertPromise(() -> assertThat(values.values()).containsExactlyElementsOf(VALUES));
+        restoreWithDamagedSegment();
+
+        assertThat(store.getBucket().findObject(findSegmentKey(1))).isEqualTo(content);
+        assertHistoryIsIntact();
+        assertThat(store.getBucket().getKeys()).doesNotContainAnyElementsOf(tailKeys);
+    }
+
+    @Test
+    void rebuildsTheDamagedChunksOfASegmentWithSeveral() throws IOException {
+        orders = createTopic("orders", FIRST_BROKERS, Map.of("remote.ack.enable", "true", "local.retention.ms", "1"));
+        refuseStoreCalls(call ->
+                call.operation() == StoreCall.Operation.PUT && call.key().startsWith("metadata/"));
+        List<String> values = IntStream.range(0, 12)
+                .mapToObj(index -> (index + "-").repeat(150))
+                .toList();
+        values.forEach(value -> produceValue(orders, value));
+        cluster.callLeader(orders, service -> service.flushPartition(orders, false, 1_000));
+        runForSeconds(10);
+        String key = findSegmentKey(0);
+        byte[] content = store.getBucket().findObject(key).clone();
+        RemoteSegment entry = getRemoteLog(orders).segments().getFirst();
+        List<Chunk> chunks = SegmentFooter.decodeCommittedFooter(
+                        Arrays.copyOfRange(content, content.length - entry.footerSizeBytes(), content.length),
+                        key,
+                        entry)
+                .chunks();
+        assertThat(chunks).hasSizeGreaterThan(2);
+        List.of(chunks.getFirst(), chunks.getLast())
+                .forEach(chunk ->
+                        store.getBucket().corruptObject(key, (int) chunk.block().position()));
+
+        restoreControllers();
+        recoverPartitions();
+        runForSeconds(60);
+
+        assertThat(store.getBucket().findObject(key)).isEqualTo(content);
+        assertThat(consumeValues(orders).values()).containsExactlyElementsOf(values);
     }
 
     @Test
@@ -141,19 +182,22 @@ class DamagedSegmentRestoreTest extends KnownIssueFixture {
                 .noneMatch(key -> key.contains(orders.topicId().toString()));
     }
 
-    /** Returns the keys that the tail objects had before the restore. */
-    private List<String> restoreWithEvictedSegmentAndTailObjects() {
+    /** Returns the keys of the tail objects. */
+    private List<String> writeEvictedSegmentAndTailObjects() {
         writeSegments(EVICT_LOCAL, true);
         List<String> tailKeys = store.getBucket().getKeys().stream()
                 .filter(key -> key.startsWith("tail/") && store.getBucket().findObject(key).length > 0)
                 .toList();
         assertThat(tailKeys).hasSameSizeAs(VALUES);
+        return tailKeys;
+    }
+
+    private void restoreWithDamagedSegment() {
         damageSegment(1);
         restoreControllers();
         recoverPartitions();
         sendToController(new ControllerRequest.EnableDeletion());
         runForSeconds(60);
-        return tailKeys;
     }
 
     private void writeSegments(Map<String, String> settings, boolean writesTailObjects) {

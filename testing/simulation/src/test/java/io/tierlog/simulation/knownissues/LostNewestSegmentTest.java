@@ -1,5 +1,6 @@
 package io.tierlog.simulation.knownissues;
 
+import static io.tierlog.simulatedio.ExpectedFailures.assertPromise;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tierlog.common.OffsetRange;
@@ -7,6 +8,7 @@ import io.tierlog.common.PartitionId;
 import io.tierlog.metadata.rpc.ControllerRequest;
 import io.tierlog.objectformat.ObjectKeys;
 import io.tierlog.objectformat.TailKey;
+import io.tierlog.simulatedio.ExpectedFailure;
 import io.tierlog.simulatedio.StoreCall;
 import java.util.Comparator;
 import java.util.List;
@@ -58,8 +60,25 @@ class LostNewestSegmentTest extends KnownIssueFixture {
         assertThat(consumeValues(orders).values()).containsExactly("first", "second");
     }
 
-    /** After the segment's upload, snapshots keep failing for {@code delaySeconds} before the next record. */
+    @Test
+    @ExpectedFailure("After two minutes without a snapshot, a stream no longer lists the records of an idle partition")
+    void replaysTheLostSegmentOfAnIdlePartitionAfterALongSnapshotOutage() {
+        PartitionId orders = loseSegmentAndDisks(130, false);
+        recoverPartitions();
+        produceValue(orders, "later");
+
+        Map<Long, String> values = consumeValues(orders);
+
+        assertThat(values).containsValue("later");
+        assertPromise(() -> assertThat(values).containsValue("first"));
+    }
+
     private PartitionId loseSegmentAndDisks(int delaySeconds) {
+        return loseSegmentAndDisks(delaySeconds, true);
+    }
+
+    /** After the segment's upload, snapshots keep failing for {@code delaySeconds} before the next record. */
+    private PartitionId loseSegmentAndDisks(int delaySeconds, boolean writesSamePartition) {
         PartitionId orders =
                 createTopic("orders", FIRST_BROKERS, Map.of("remote.ack.enable", "true", "segment.ms", "3000"));
         PartitionId other = createTopic("other", FIRST_BROKERS, REMOTE_ACK);
@@ -80,7 +99,7 @@ class LostNewestSegmentTest extends KnownIssueFixture {
         runForSeconds(1);
         produceValue(other, "second");
         runForSeconds(delaySeconds);
-        produceValue(orders, "second");
+        produceValue(writesSamePartition ? orders : other, "second");
         eraseBrokers(ALL_BROKERS);
         store.getBucket().removeObject(key);
         restoreControllers();
