@@ -4,6 +4,7 @@ import io.tierlog.common.PartitionId;
 import io.tierlog.common.io.EventLoop;
 import io.tierlog.objectformat.TailKey;
 import io.tierlog.objectformat.TailSection;
+import io.tierlog.objectstore.ObjectStore;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -12,7 +13,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
-import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 
 /** One pass over a sealed stream, which reads each object once for all subscriptions. Owned by the event loop of {@code reads}. */
 final class StreamScan {
@@ -33,11 +34,11 @@ final class StreamScan {
     private final long memoryBytes;
     private final Runnable endListener;
     private final ArrayDeque<ObjectRead> startedReads = new ArrayDeque<>();
+    private final ArrayDeque<ObjectStore.ObjectSummary> listedObjects = new ArrayDeque<>();
 
-    /** In the order of the keys. The high half of an element is the distance from {@code firstKey}, and the low half the object's size. */
-    private long[] objects = {};
+    /** The first page of the listing that is not in {@link #listedObjects}, or null after the last. */
+    private @Nullable CompletableFuture<ObjectStore.ObjectPage> nextPage;
 
-    private int nextObjectIndex;
     private long usedBytes;
 
     /**
@@ -59,54 +60,56 @@ final class StreamScan {
     }
 
     void startScan() {
-        LongStream.Builder listing = LongStream.builder();
-        loop.handleCompletion(
-                reads.listObjects(firstKey, object -> {
-                    long distance = TailKey.parseSequence(object.key()) - firstKey.sequence();
-                    if (0 <= distance && distance <= Integer.MAX_VALUE && object.sizeBytes() <= Integer.MAX_VALUE) {
-                        listing.add(distance << Integer.SIZE | object.sizeBytes());
-                    }
-                }),
-                _ -> {
-                    objects = listing.build().sorted().toArray();
-                    continueScan();
-                },
-                this::failScan);
+        nextPage = reads.listObjects(firstKey, null);
+        continueScan();
     }
 
     private void continueScan() {
-        boolean hasSubscribers = subscriptions.values().stream()
-                .anyMatch(subscription -> !subscription.completion().isDone());
-        if (hasSubscribers) {
+        if (subscriptions.values().stream()
+                .anyMatch(subscription -> !subscription.completion().isDone())) {
             startReads();
+            if (!startedReads.isEmpty()) {
+                loop.handleCompletion(startedReads.getFirst().sections(), _ -> deliverSections(), this::failScan);
+                return;
+            }
+            if (nextPage != null) {
+                loop.handleCompletion(nextPage, _ -> continueScan(), this::failScan);
+                return;
+            }
         }
-        if (hasSubscribers && !startedReads.isEmpty()) {
-            loop.handleCompletion(startedReads.getFirst().sections(), _ -> deliverSections(), this::failScan);
-        } else {
-            subscriptions
-                    .values()
-                    .forEach(subscription -> subscription.completion().complete(null));
-            endListener.run();
-        }
+        subscriptions.values().forEach(subscription -> subscription.completion().complete(null));
+        endListener.run();
     }
 
     private void startReads() {
-        while (nextObjectIndex < objects.length && startedReads.size() < MAX_READ_AHEAD_COUNT) {
-            long objectBytes = (int) objects[nextObjectIndex];
-            long heapBytes = HEAP_BYTES_PER_STORED_BYTE * objectBytes;
+        while (startedReads.size() < MAX_READ_AHEAD_COUNT && hasListedObject()) {
+            ObjectStore.ObjectSummary object = listedObjects.getFirst();
+            long heapBytes = HEAP_BYTES_PER_STORED_BYTE * object.sizeBytes();
             if (usedBytes > 0 && usedBytes + heapBytes > memoryBytes) {
                 return;
             }
-            TailKey key = firstKey.withSequence(firstKey.sequence() + (objects[nextObjectIndex++] >> Integer.SIZE));
+            listedObjects.removeFirst();
             usedBytes += heapBytes;
             startedReads.add(new ObjectRead(
                     heapBytes,
                     reads.readSections(
-                            key.formatKey(),
-                            objectBytes,
+                            object.key(),
+                            object.sizeBytes(),
                             PREFIX_BYTES_PER_SUBSCRIPTION * subscriptions.size(),
                             this::isRequired)));
         }
+    }
+
+    /** Takes the next page when the previous one is used up, and requests its successor. Seals are empty, and are omitted. */
+    private boolean hasListedObject() {
+        while (listedObjects.isEmpty() && nextPage != null && nextPage.state() == Future.State.SUCCESS) {
+            ObjectStore.ObjectPage page = nextPage.resultNow();
+            page.objects().stream()
+                    .filter(object -> object.sizeBytes() > 0 && TailKey.parseKey(object.key()) != null)
+                    .forEach(listedObjects::add);
+            nextPage = page.continuationToken() == null ? null : reads.listObjects(firstKey, page.continuationToken());
+        }
+        return !listedObjects.isEmpty();
     }
 
     private boolean isRequired(TailSection section) {

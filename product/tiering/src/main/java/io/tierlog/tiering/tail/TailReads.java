@@ -17,7 +17,6 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -39,9 +38,14 @@ record TailReads(EventLoop loop, ObjectStore store, ObjectReader reader, RetryPo
     /** The {@code intact} ones among {@code sections} are downloaded. */
     private record PartialRead(List<TailSection> sections, List<StoredSection> intact) {}
 
-    /** Passes each tail object of a stream from {@code firstKey} on to {@code consumer}, except the seals. */
-    CompletableFuture<Void> listObjects(TailKey firstKey, Consumer<ObjectStore.ObjectSummary> consumer) {
-        return listPages(firstKey, null, consumer);
+    /** Returns one page of the keys of a stream from {@code firstKey} on, in their order. */
+    CompletableFuture<ObjectStore.ObjectPage> listObjects(TailKey firstKey, @Nullable String continuationToken) {
+        return Futures.retryOperation(
+                loop,
+                retryPolicy.createBackoff(),
+                () -> store.listObjectsAfter(
+                        firstKey.formatStreamPrefix(), firstKey.formatPreviousKey(), continuationToken),
+                _ -> true);
     }
 
     /**
@@ -60,24 +64,6 @@ record TailReads(EventLoop loop, ObjectStore store, ObjectReader reader, RetryPo
                         (index, prefix) -> copyIntactSections(
                                 index.sections().stream().filter(isRequired).toList(), 0, prefix)))
                 .thenCompose(read -> completeRead(read, maxRangeBytes));
-    }
-
-    private CompletableFuture<Void> listPages(
-            TailKey firstKey, @Nullable String continuationToken, Consumer<ObjectStore.ObjectSummary> consumer) {
-        return Futures.retryOperation(
-                        loop,
-                        retryPolicy.createBackoff(),
-                        () -> store.listObjectsAfter(
-                                firstKey.formatStreamPrefix(), firstKey.formatPreviousKey(), continuationToken),
-                        _ -> true)
-                .thenCompose(page -> {
-                    page.objects().stream()
-                            .filter(object -> object.sizeBytes() > 0 && TailKey.parseKey(object.key()) != null)
-                            .forEach(consumer);
-                    return page.continuationToken() == null
-                            ? CompletableFuture.allOf()
-                            : listPages(firstKey, page.continuationToken(), consumer);
-                });
     }
 
     /** Adds the sections that {@code read} lacks. Those within {@code rangeBytes} share a GET. */
