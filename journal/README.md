@@ -45,6 +45,7 @@ Each file records one design decision or measurement: the problem, every option 
 - [upload-scheduler](upload-scheduler.md): On a limited store, tail objects go first and the heaviest clients are throttled. Uploading large runs only once lost.
 - [pipelined-tail-stream](pipelined-tail-stream.md): Up to 16 PUTs are in flight, later objects repeat the blocks of slow ones, and a seal takes a whole window.
 - [tail-index](tail-index.md): An index leaves idle partitions to two earlier objects.
+- [tail-replay](tail-replay.md): After the loss of every disk, each broker reads its own stream once for all its partitions, and reports each log once.
 - [catalog](catalog.md): Manifest pages hold the old entries, so no process has the whole catalog.
 - [cold-reads](cold-reads.md): Read-ahead by offsets, with one memory budget and one fair queue.
 - [readers](readers.md): Nodes without replicas serve history from the bucket.
