@@ -59,15 +59,6 @@ public record CommittedLog(
         return new LogPosition(commitEpoch, endOffset);
     }
 
-    /** Returns {@link #endOffset} with the epoch of the record before it, or {@link #getEndPosition} if {@link #epochs} lacks that. */
-    public LogPosition findLastRecordEnd() {
-        return epochs.reversed().stream()
-                .filter(start -> start.startOffset() < endOffset)
-                .findFirst()
-                .map(start -> new LogPosition(start.epoch(), endOffset))
-                .orElse(getEndPosition());
-    }
-
     /** Returns the offset at which a later epoch has replaced records of a log that ended at {@code end}, or its end offset. */
     public long findReplacedOffset(LogPosition end) {
         return epochs.stream()

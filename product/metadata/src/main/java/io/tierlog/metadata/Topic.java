@@ -18,8 +18,7 @@ import org.jspecify.annotations.Nullable;
  *     deletion raises it to the time of the deletion
  * @param rename null unless the topic was undeleted under another name
  * @param link null unless a link has created the topic; a rename or the deletion of the link ends that relation
- * @param remoteAckSwitchOffCount how often {@code remote.ack.enable} has changed from true to false. A creation without it counts once it is
- *     switched on, so 0 with the setting on means that it has always been on
+ * @param remoteAckSwitchOffCount how often {@code remote.ack.enable} has changed from true to false
  */
 public record Topic(
         UUID topicId,
@@ -75,15 +74,8 @@ public record Topic(
                 holds,
                 minExpiryTimeMs,
                 rename,
-                countSwitchOffs(newConfig),
+                remoteAckSwitchOffCount + (config.remoteAckEnabled() && !newConfig.remoteAckEnabled() ? 1 : 0),
                 link);
-    }
-
-    private int countSwitchOffs(TopicConfig newConfig) {
-        if (config.remoteAckEnabled() == newConfig.remoteAckEnabled()) {
-            return remoteAckSwitchOffCount;
-        }
-        return config.remoteAckEnabled() ? remoteAckSwitchOffCount + 1 : Math.max(1, remoteAckSwitchOffCount);
     }
 
     Topic withVisibility(String newName, long newPurgeTimeMs) {

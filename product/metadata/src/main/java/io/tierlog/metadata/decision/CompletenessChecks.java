@@ -86,29 +86,13 @@ final class CompletenessChecks {
 
     /** Returns whether the reported log is rolled back or has never caught up. */
     boolean lacksCommittedRecords(PartitionChange change, ReportLog report) {
-        return lacksRecords(
-                change, report, getCommittedLog(change.getPartitionId()).getEndPosition());
-    }
-
-    /**
-     * Returns whether the reported log, of a replica that need not be eligible, has every record that is stored or known as committed. It may lack
-     * the marker of a later epoch.
-     */
-    boolean containsKnownRecords(PartitionChange change, ReportLog report) {
-        return report.position().epoch() != LogPosition.NO_EPOCH
-                && !report.damaged()
-                && report.position().compareTo(findStoredEnd(change)) >= 0
-                && !lacksRecords(
-                        change, report, getCommittedLog(change.getPartitionId()).findLastRecordEnd());
-    }
-
-    private boolean lacksRecords(PartitionChange change, ReportLog report, LogPosition committedEnd) {
         if (contradictsBucket(change, report)) {
             return true;
         }
         LogPosition position = report.position();
         RemoteLog remoteLog = change.getRemoteLog();
         LogPosition remoteEnd = remoteLog.getEndPosition();
+        LogPosition committedEnd = getCommittedLog(change.getPartitionId()).getEndPosition();
         if (Stream.of(
                         committedEnd,
                         entry.getImage().tail().findSealedEnd(change.getPartitionId()),

@@ -14,7 +14,6 @@ import io.tierlog.metadata.Partition;
 import io.tierlog.metadata.PartitionState;
 import io.tierlog.metadata.ReplicaDirectory;
 import io.tierlog.metadata.TailRecovery;
-import io.tierlog.metadata.Topic;
 import io.tierlog.metadata.rpc.ControllerRequest;
 import io.tierlog.metadata.rpc.ControllerRequest.ReportLog;
 import java.util.ArrayList;
@@ -26,7 +25,6 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
 
@@ -276,14 +274,11 @@ final class Elections {
             }
         }
         List<Integer> eligibleReplicas = change.getState().eligibleReplicas();
-        if (eligibleReplicas.isEmpty()) {
-            electIneligibleReplica(change);
-            return;
-        }
         Predicate<ReportLog> isEligible = report -> eligibleReplicas.contains(report.brokerId());
         List<Integer> reporterIds =
                 reports.stream().filter(isEligible).map(ReportLog::brokerId).toList();
-        if (reporterIds.size()
+        if (eligibleReplicas.isEmpty()
+                || reporterIds.size()
                         < Math.max(state.restoreReportCount(), Math.min(REQUIRED_REPORT_COUNT, eligibleReplicas.size()))
                 || !checks.excludesUnknownAssignment(state, reporterIds)) {
             return;
@@ -300,43 +295,14 @@ final class Elections {
                 || (state.restoreReportCount() > 0 && hasMovedAway(change, winner))) {
             eligibleReplicas.forEach(brokerId -> suspendEligibility(change, brokerId));
         } else {
-            electReportedLog(change, winner);
-        }
-    }
-
-    /**
-     * Elects a log with every stored record, once each replica that was eligible runs and has reported an empty or old disk. As after a rollback of
-     * every disk, no other record was acknowledged with {@code acks=all}, and the skip covers what consumers may have read.
-     */
-    private void electIneligibleReplica(PartitionChange change) {
-        PartitionState state = change.getState();
-        Topic topic = entry.requireTopic(change.getPartitionId().topicId());
-        // A restore may have lost a change of remote.ack.enable.
-        if (state.restoreReportCount() > 0
-                || !topic.readsAheadOfBucket()
-                || topic.followsSource()
-                || topic.remoteAckSwitchOffCount() > 0
-                || state.fullyUploaded()
-                || state.suspendedDirectories().isEmpty()
-                || state.suspendedDirectories().stream()
-                        .anyMatch(directory -> getCurrentReport(change, directory.brokerId()) == null)) {
-            return;
-        }
-        state.replicas().stream()
-                .flatMap(brokerId -> Stream.ofNullable(getCurrentReport(change, brokerId)))
-                .filter(report -> checks.containsKnownRecords(change, report))
-                .max(Comparator.comparing(ReportLog::position))
-                .ifPresent(winner -> electReportedLog(change, winner));
-    }
-
-    private void electReportedLog(PartitionChange change, ReportLog winner) {
-        change.electLeader(winner.brokerId());
-        if (entry.requireTopic(change.getPartitionId().topicId()).readsAheadOfBucket()) {
-            if (!entry.requireTopic(change.getPartitionId().topicId()).followsSource()) {
-                change.skipReadAhead(checks.findStoredEnd(change));
+            change.electLeader(winner.brokerId());
+            if (entry.requireTopic(change.getPartitionId().topicId()).readsAheadOfBucket()) {
+                if (!entry.requireTopic(change.getPartitionId().topicId()).followsSource()) {
+                    change.skipReadAhead(checks.findStoredEnd(change));
+                }
+                // The winner's disk may have another history than the replicas that kept running.
+                change.markAllRestarted();
             }
-            // The winner's disk may have another history than the replicas that kept running.
-            change.markAllRestarted();
         }
     }
 

@@ -7,7 +7,6 @@ import io.tierlog.common.OffsetRange;
 import io.tierlog.common.PartitionId;
 import io.tierlog.common.RequestException;
 import io.tierlog.coordinator.state.CommitSender;
-import io.tierlog.metadata.ReadAhead;
 import io.tierlog.metadata.rpc.ControllerRequest;
 import io.tierlog.simulatedio.ExpectedFailure;
 import io.tierlog.simulatedio.SimulatedDisk;
@@ -326,81 +325,18 @@ class LostTailIssuesTest extends KnownIssueFixture {
         return getRemoteLog(orders).gaps().getLast();
     }
 
-    /** With {@code delaySeconds}, the other replicas first commit the marker of a new epoch. */
-    @ParameterizedTest
-    @ValueSource(ints = {0, 5})
-    void electsTheCompleteLogOfTheBrokerThatWasFencedFirst(int delaySeconds) {
-        PartitionId orders = fenceFirstBroker(REMOTE_ACK);
-        runForSeconds(delaySeconds);
-        eraseBrokers(List.of(2, 3));
-        startBrokers(FIRST_BROKERS);
-        runForSeconds(20);
-
-        assertThat(getState(orders).hasWritableLeader()).isTrue();
-        long offset = produceValue(orders, "later");
-        assertThat(offset).isEqualTo(1 + ReadAhead.MARGIN);
-        assertThat(consumeValues(orders)).isEqualTo(Map.of(0L, "first", offset, "later"));
-        assertThat(getRemoteLog(orders).gaps()).isEmpty();
-    }
-
     @Test
-    @ExpectedFailure("Without remote.ack.enable, a complete log is not elected if its broker was fenced first")
-    void electsTheCompleteLogOfALocallyAcknowledgingTopic() {
-        PartitionId orders = fenceFirstBroker(LOCAL_ACK);
+    @ExpectedFailure("A complete log is not elected if its broker was fenced while the others formed a minimum ISR")
+    void electsTheCompleteLogOfTheBrokerThatWasFencedFirst() {
+        PartitionId orders = createTopic("orders", FIRST_BROKERS, LOCAL_ACK);
+        produceValue(orders, "first");
+        killBrokers(List.of(1));
+        simulation.runUntil(() -> !getState(orders).isr().contains(1));
         eraseBrokers(List.of(2, 3));
         startBrokers(FIRST_BROKERS);
         runForSeconds(20);
 
         assertPromise(() -> assertThat(getState(orders).hasWritableLeader()).isTrue());
-    }
-
-    @Test
-    void electsNoIneligibleLogThatLacksAStoredRecord() {
-        PartitionId orders = fenceFirstBroker(REMOTE_ACK);
-        simulation.runUntil(() -> getState(orders).hasWritableLeader());
-        runForSeconds(2);
-        cluster.getControllers().getNodes().forEach(SimulatedNode::crash);
-        int leaderId = getState(orders).leaderId();
-        simulation.await(sendBatch(cluster.connectToBroker(leaderId), orders, createBatch("second"), true));
-        eraseBrokers(List.of(2, 3));
-        cluster.getControllers().startControllers();
-        startBrokers(FIRST_BROKERS);
-        runForSeconds(20);
-
-        assertThat(getState(orders).hasWritableLeader()).isFalse();
-        recoverPartitions();
-        assertThat(consumeValues(orders).values()).containsExactly("first", "second");
-    }
-
-    @Test
-    void electsNoIneligibleLogWhileAnEligibleReplicaIsUnreachable() {
-        PartitionId orders = fenceFirstBroker(REMOTE_ACK);
-        killBrokers(List.of(3));
-        eraseBrokers(List.of(2));
-        startBrokers(List.of(1, 2));
-        runForSeconds(60);
-
-        assertThat(getState(orders).hasWritableLeader()).isFalse();
-    }
-
-    @Test
-    void electsNoIneligibleLogOfATopicThatHasAcknowledgedLocally() {
-        PartitionId orders = fenceFirstBroker(LOCAL_ACK);
-        eraseBrokers(List.of(2, 3));
-        startBrokers(List.of(1));
-        changeSettings(orders, REMOTE_ACK);
-        startBrokers(List.of(2, 3));
-        runForSeconds(20);
-
-        assertThat(getState(orders).hasWritableLeader()).isFalse();
-    }
-
-    private PartitionId fenceFirstBroker(Map<String, String> settings) {
-        PartitionId orders = createTopic("orders", FIRST_BROKERS, settings);
-        produceValue(orders, "first");
-        killBrokers(List.of(1));
-        simulation.runUntil(() -> !getState(orders).isr().contains(1));
-        return orders;
     }
 
     /** Runs {@code writes} without a quorum, and starts the replicas with their earlier disks during a store outage. */
