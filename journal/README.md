@@ -104,7 +104,8 @@ Each file records one design decision or measurement: the problem, every option 
 - [write-path-measurements](write-path-measurements.md): The write path of 0.3.0 against 0.2.0 and Kafka, with every run.
 - [measurements-0.2.0](measurements-0.2.0.md): The performance tables of 0.2.0, most of them without remote acknowledgements.
 - [control-plane-scale](control-plane-scale.md): 150 stubs of brokers and 100,000 partitions on real controllers, and the next limits.
-- [full-size-0.2.0](full-size-0.2.0.md): Where the time goes on 45 brokers with the default settings.
+- [full-size](full-size.md): Where the time goes on 45 brokers with pipelined tail PUTs, beside 0.2.0.
+- [full-size-0.2.0](full-size-0.2.0.md): The same for 0.2.0, on better hosts.
 - [full-scale](full-scale.md): 45 brokers without remote acknowledgements. Its figures are **superseded** by full-size-0.2.0.
 - [baseline](baseline.md): The first commit that ran the whole job.
 - [measurements-0.1.0](measurements-0.1.0.md): Every run behind the figures of 0.1.0.
