@@ -16,7 +16,10 @@ Each cell is **one run**, and has the acknowledged share of the ingest; the larg
 | 120% | 55%; 20,795; 27,364 | 45%; 21,626; 21,626 | 100%; 24; 100 | 100%; 149; 257 |
 | 80% | 47%; 49,282; 29,597 | 39%; 49,282; 34,625 | 77%; 11,547; 181 | 75%; 9,490; 220 |
 
-The phases took 44 s each, in this order, and their last 33 s count. The runs after the change used development builds.
+The phases took 44 s each, in this order, and their last 33 s count. The runs after the change used development builds, whose thresholds were adjusted afterwards.
+
+**Ten minutes at 80%** on ab999d1e, with 7 MB/s and one replica so that the data fitted into memory: 76.5% was acknowledged, no write failed, and `status` named the cause. The small client's acknowledgement p50 and p99 were 149 and **366 ms**, including the start of the limit,
+which misses the aim of 300. The machine was overloaded: without a limit, that p99 was 301 ms. 71 of the 97 seconds with an acknowledgement above 300 ms lay in the first three minutes.
 
 ## Design
 
@@ -69,7 +72,7 @@ Under a limit that lasts until the disks are half full, two uploads halve the in
 **UploadPartCopy** was not built. S3 requires 5 MiB for each part but the last, from one range of one object. A partition's run in a tail object is 20 ms of its rate, so that needs 260 MB/s in one partition; in the runs above it was about 256 KiB at most.
 Waiting for longer runs does not help: a stock producer has at most five batches of a partition in flight, which is 1.25 MiB even with `batch.size=262144`.
 
-**Larger runs, uploaded once.** The trial left every backlog above 128 KiB out of the tail objects, closed its segment, and acknowledged it from there, with unpaced segment uploads. One run of 30 s at 80%:
+**Larger runs, uploaded once.** The trial left every backlog above 128 KiB out of the tail objects, closed its segment, and acknowledged it from there, with unpaced segment uploads. It is commit bffe994f, which 5ef3eff2 removes. One run of 30 s at 80%:
 
 | | Uploaded per acknowledged byte | Acknowledged | Small client's acknowledgement p99 | Segments |
 |---|---|---|---|---|
@@ -82,7 +85,7 @@ It wins only once the disks are half full, by a third, and its segments are 500 
 
 - **The start of a limit** stalls acknowledgements for 1 to 3 s: it takes 750 ms to detect, and the sockets' buffers already hold megabytes of segments. At 120%, clients then need up to 35 s to catch up.
 - **A limit for each broker, just above its ingest,** leaves little to absorb bursts; see the first table.
-- A small client that writes to the partitions of a heavy one waits behind their backlog, which is the window and one request.
+- A small client that writes to the partitions of a heavy one waits behind their backlog, which is the window and one request. An idempotent librdkafka producer, which sends one partition per request, had an acknowledgement p50 of about 4 s beside a heavy one at a limit of 67%.
 - A broker for which no acknowledgement waits has no signal, so its segments do not yield to other brokers' tails.
 - With so many heavy clients that their requests in flight take over 30 s of the store's rate, some time out: in virtual time with 16 clients of 5 MB on 2.7 MB/s, but not with 12.
 - Brokers whose wall clocks differ by over 150 ms do not empty a shared queue together. That was not simulated.
