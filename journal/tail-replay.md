@@ -3,11 +3,12 @@
 **Problem.** A replay read each partition's section of each tail object with its own GET, and the pipelined stream had doubled the number of objects. The broker that registered first became the read-only leader of every partition, and so did all replays.
 Every replica also repeated its log report every 250 ms, and the controller decided each one again.
 
-All figures are single runs: three brokers, three controllers and the embedded store behind 30 ms, on six CPUs that other test clusters used at the same time. Times run from the erasure of the disks, and include 15 to 31 s for the brokers' start. Every acknowledged record was read afterwards.
+All figures are single runs: three brokers, three controllers and the embedded store behind 30 ms, on six CPUs that other test clusters used at the same time. Times run from the erasure of the disks, and include 8 to 31 s for the brokers' start. Every acknowledged record was read afterwards.
 
 | Partitions, writes | Design | Tail objects | All GETs | Until all are writable |
 |---|---|---|---|---|
 | 200, 60 s of 10,000 records/s | One GET per section | 8,526 | 406,925, of which 405,266 on one broker | 328 s |
+| | One pass, beside the listing | 8,816 | 9,637, evenly on three brokers | 29 s, on less busy CPUs |
 | 3,000, 30 s of 1,500 records/s | The same | 1,233 | | The command timed out four times, and nothing had been recovered when the run was stopped at 132 s |
 | | One pass | 1,760 | 8,278 | 108 s |
 | 3,000, 15 minutes of 1,500 records/s | One pass, after a complete listing | 131,120 | 127,096 | 235 s, of which the command took 204 |
