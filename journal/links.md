@@ -69,3 +69,19 @@ That would need a second way to commit segments and their transaction footers, a
 - The first version used one client id for both clusters, so a Tierlog source refused the group offsets of a reversal.
 - Imported transactions stayed open after `link delete` in a cluster that had never had a group, because no coordinator existed to abort them.
 - An independent tester (a model) found by reading that a reversal counted from the current log start offset, which an undelete lowers. After a failover it would have omitted records. The start offsets are now stored.
+
+## Independent test
+
+An independent tester (a model) read the code, and ran links from Kafka 4.4 on unchanged processes. Each find occurred twice.
+
+| Trial | Result |
+|---|---|
+| Deletion of a topic during its reversal | It succeeded, and `link reverse` then reported success for the other topics. A hold refused the same deletion. Open: `link-reverse-deletion` |
+| `security.protocol` with a leading space, through the operator API | Kafka's client trims it and the validation did not, so any login module and text passed, and the error quoted a token of `sasl.jaas.config`. Fixed |
+| A group reset from 15 to 3 in either cluster, then `link create --replace` and a promotion | The offset was 15; without the replacement, 3. The applied offsets are only in memory, and the fallback takes the higher offset. Open: `link-group-reset`. A fix must store them |
+| A group that advanced from 15 to 20 in the source after the promotion, then a reversal | It returned to 15. Open: `link-reverse-rewind`. Stored applied offsets would also tell this from a reset in Tierlog |
+| Loss of every broker's disk during a reversal, with 5 records that the bucket lacked, then 8 new records | With `remote.ack.enable=false` the source had the 5 lost ones and only the last 3 new ones. With the default, or without unstored records, the clusters were equal. Open: `local-ack-link-reverse` |
+
+These showed no fault: a hold on a linked topic; deletion and a new copy, with `topic undelete --as` of the old one; compaction in Tierlog of imported committed and aborted transactions;
+a reader under both isolation levels, with a log that starts inside a transaction and an open one; and every link request by a user without permissions.
+The password was in no log, audit entry, DescribeConfigs response or output of `status` and `link status`; of the cluster's files, only the metadata had it. The status page was not tried.

@@ -76,7 +76,9 @@ public final class SourceSettings {
                                 : "The source's settings have a key that Kafka clients do not know");
             }
         });
+        // Kafka's client trims the value with the same method.
         if (settings.getOrDefault("security.protocol", "")
+                .trim()
                 .toUpperCase(Locale.ROOT)
                 .startsWith("SASL")) {
             if (!MECHANISMS.contains(settings.getOrDefault("sasl.mechanism", ""))) {

@@ -34,6 +34,14 @@ class SourceSettingsTest {
     }
 
     @ParameterizedTest
+    @ValueSource(strings = {" SASL_SSL", "\tsasl_plaintext", "\0SASL_SSL"})
+    void validatesTheLoginOfAProtocolThatKafkaTrims(String protocol) {
+        assertThatThrownBy(() -> SourceSettings.validateSettings(
+                        Map.of("security.protocol", protocol, "sasl.mechanism", "PLAIN", "sasl.jaas.config", SECRET)))
+                .hasMessageContaining("sasl.jaas.config");
+    }
+
+    @ParameterizedTest
     @ValueSource(strings = {"ssl.truststore.location", "sasl.login.callback.handler.class", "config.providers", SECRET})
     void refusesASettingThatMakesABrokerLoadAFileOrAClass(String name) {
         assertThatThrownBy(() -> SourceSettings.validateSettings(Map.of(name, "value")))
