@@ -32,7 +32,7 @@ Not measured: any rate for ten minutes, `remote.ack.enable=false` on the new com
 
 ## Every run
 
-"New" is commit b763eb79. [Performance](../docs/performance.md) has the method and the stage table. Each round ran Kafka, 5d182ba3 and the new commit in turn, all under the new commit's benchmark. The `stock` steps of one system
+"New" is commit b763eb79. [Performance](../docs/performance.md) has the method. Each round ran Kafka, 5d182ba3 and the new commit in turn, all under the new commit's benchmark. The `stock` steps of one system
 share a cluster, in the order of the table, so a step of the new commit follows more load than that of 5d182ba3. Kafka and 5d182ba3 ran only the listed steps, after the same warm-up. Times are in ms.
 
 | System, workload, store, records/s | Consumer p99 of each run (of its windows) | Acknowledgement p50 / p99 | Cores | Tail PUT/s | Steal, cores |
@@ -72,6 +72,31 @@ One run of the pipelined stream's first version, before any tuning, with the sam
 The stage table showed a fault at once: at 45,000 records/s the median response was not paced, because pacing had switched itself off after the change of rate.
 At 110,000 records/s on the fixed store, the shards used 1.57 cores, segment writes 0.70, the tail encoders 0.55, the JIT compiler 0.34 and virtual threads 0.29.
 A shard waited for a CPU for 145 ms of the median second, although 1.8 of the 6 cores were idle on average.
+
+## With the wait for limited producers
+
+Commit 1fca67c3 has [that wait](expected-writes.md) and the first version of the [upload scheduler](upload-scheduler.md). It alternated with 5d182ba3 and Kafka, whose runs are in [Performance](../docs/performance.md#without-the-wait-for-the-bucket).
+The host withheld nothing in the steps of this table. Cells have the consumer p99 in ms, and that of each window.
+
+| Workload, store, records/s | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|
+| `stock`, fixed, 60,000 | 36 (34, 29, 45) | 34 (36, 36, 30) | 42 (31, 49, 44) |
+| 80,000 | 39 (33, 50, 37) | 49 (56, 48, 37) | 31 (35, 29, 30) |
+| 90,000 | 39 (40, 35, 40) | 42 (46, 36, 41) | 42 (43, 34, 47) |
+| 100,000 | 45 (47, 37, 52) | 51 (59, 41, 47) | 36 (34, 38, 37) |
+| 110,000 | 54 (59, 51, 51) | 94 (112, 66, 66) | 58 (78, 41, 49) |
+| `stock`, express, 120,000 | 68 (51, 89, 62) | 70 (82, 72, 49) | 46 (39, 41, 63) |
+| 145,000 | 55 (54, 58, 54) | 82 (113, 48, 57) | 49 (50, 43, 56) |
+| `stock`, standard, 55,000 | 46 (46, 34, 59) | 38 (41, 37, 34) | 45 (60, 41, 37) |
+| 65,000 | 45 (38, 33, 58) | 38 (36, 33, 47) | 45 (34, 59, 35) |
+| `large-batch`, fixed, 70,000 | 34 (29, 30, 42) | 34 (30, 37, 35) | 32 (30, 30, 44) |
+| 110,000 | 49 (53, 34, 56) | 80 (50, 51, 113) | 34 (39, 32, 32) |
+| 130,000 | 68 (98, 63, 47) | 60 (56, 38, 75) | 68 (77, 65, 55) |
+| 150,000 | 47 (50, 46, 43) | 73 (67, 75, 77) | 43 (49, 43, 35) |
+| 180,000 | 84 (63, 73, 103) | 313 (211, 408, 80) | 88 (67, 94, 91) |
+
+The third step of `large-batch` is worse than the fourth in two runs. The cause is unknown.
+Kafka passed 30,000 records/s of `gateway` once, and no higher rate. Earlier measurements gave it [up to 60,000](ingest-rates.md), so a ratio from these runs would be too favorable.
 
 ## The benchmark itself
 
