@@ -76,7 +76,7 @@ An independent tester (a model) read the code, and ran links from Kafka 4.4 on u
 
 | Trial | Result |
 |---|---|
-| Deletion of a topic during its reversal | It succeeded, and `link reverse` then reported success for the other topics. A hold refused the same deletion. Open: `link-reverse-deletion` |
+| Deletion of a topic during its reversal | It succeeded, and `link reverse` then reported success for the other topics. A hold refused the same deletion. Fixed: so does a reversal |
 | `security.protocol` with a leading space, through the operator API | Kafka's client trims it and the validation did not, so any login module and text passed, and the error quoted a token of `sasl.jaas.config`. Fixed |
 | A group reset from 15 to 3 in either cluster, then `link create --replace` and a promotion | The offset was 15; without the replacement, 3. The applied offsets are only in memory, and the fallback takes the higher offset. Open: `link-group-reset`. A fix must store them |
 | A group that advanced from 15 to 20 in the source after the promotion, then a reversal | It returned to 15. Open: `link-reverse-rewind`. Stored applied offsets would also tell this from a reset in Tierlog |

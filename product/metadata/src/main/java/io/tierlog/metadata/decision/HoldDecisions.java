@@ -50,6 +50,13 @@ final class HoldDecisions {
     }
 
     static void requireNoHold(Topic topic) {
+        TopicLink link = topic.link();
+        if (link != null && link.isReversing()) {
+            throw new RequestException(
+                    Errors.POLICY_VIOLATION,
+                    "The link '%s' keeps the records of topic '%s' until it has copied them to its source; see 'tierlog link reverse' and 'tierlog link delete'"
+                            .formatted(link.linkName(), topic.name()));
+        }
         if (!topic.holds().isEmpty()) {
             throw new RequestException(
                     Errors.POLICY_VIOLATION,

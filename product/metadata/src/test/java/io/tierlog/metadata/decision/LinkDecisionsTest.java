@@ -129,6 +129,20 @@ class LinkDecisionsTest {
     }
 
     @Test
+    void refusesTheDeletionOfATopicUntilItsReversalIsComplete() {
+        UUID topicId = startLink(false).topicId();
+        promoteTopic(0L);
+        for (TopicLink.State state : List.of(TopicLink.State.REVERSING, TopicLink.State.DRAINING)) {
+            cluster.sendRequest(new ControllerRequest.ReverseTopics("move", List.of(topicId), state, 3));
+            assertRefused(
+                    Errors.POLICY_VIOLATION, () -> cluster.sendRequest(new ControllerRequest.DeleteTopic(topicId)));
+        }
+        cluster.sendRequest(new ControllerRequest.ReverseTopics("move", List.of(topicId), TopicLink.State.REVERSED, 3));
+        cluster.sendRequest(new ControllerRequest.DeleteTopic(topicId));
+        assertThat(getTopic()).isNull();
+    }
+
+    @Test
     void startsAReversalAboveTheDeletedRecords() {
         PartitionId partitionId = startLink(false);
         promoteTopic(5L);
