@@ -57,3 +57,16 @@ That is the known issue `group-stall`, whose cause had been unknown.
 
 **So did the third.** Seven of its stalls spanned one recovery after the loss of every disk, whose steps came 34, 11 and 36 s apart. A PUT of a write check timed out after 15 s in that time, because the proxy held it.
 Seals and write checks are probably delayed by each such PUT, since only tail objects are hedged; that was not confirmed. The eighth, of a group on readers after a restore, was not examined. Neither failed history reached its final `verify`.
+
+## Review of the changed checks
+
+A reviewer (a model) who wrote none of them read every change to an existing test since commit 3682b88a. No check of data loss is weaker, but these are, and remain to be tightened:
+
+| Check | What it could hide |
+|---|---|
+| `ErrorCheck` accepts the Java consumer's position race with any group protocol, and without a leader change | The same exception, caused by a broker |
+| `DeletionCheck`, `RetentionCheck` and `InvariantChecker` take a partition's first offset from the product | A first offset that is wrongly raised above held records |
+| `KnownIssueFixture` repeats a change of settings up to ten times | A change that healthy brokers drop |
+| `BucketJobsTest` ignores the loader's list of damaged objects | A damaged metadata object that has a second copy |
+| `BucketMetadataTest` requires one loadable image instead of two verified snapshots | A change that counts as published with one copy |
+| `LongTailReplayTest` has no case for indexes that exceed the memory | Unbounded memory in a replay |
