@@ -25,7 +25,9 @@ import io.tierlog.cli.placement.BrokerCommand;
 import io.tierlog.cli.recovery.EnableDeletionCommand;
 import io.tierlog.cli.recovery.RestoreCommand;
 import io.tierlog.cli.recovery.VerifyCommand;
+import io.tierlog.cli.standby.StandbyCommand;
 import io.tierlog.cli.support.BaseCommand;
+import io.tierlog.cli.support.ClientCommand;
 import io.tierlog.cli.support.FailureMessages;
 import io.tierlog.common.config.TypedInput;
 import io.tierlog.common.format.Release;
@@ -62,6 +64,7 @@ public final class TierlogCommand {
             UpgradeCommand.class,
             VerifyCommand.class,
             RestoreCommand.class,
+            StandbyCommand.class,
             EnableDeletionCommand.class,
             TopicCommand.class,
             GroupCommand.class,

@@ -58,8 +58,12 @@ public record TailExtent(PartitionId partitionId, long startOffset, LogPosition 
         return true;
     }
 
+    public OffsetRange getOffsets() {
+        return new OffsetRange(startOffset, end.endOffset());
+    }
+
     private boolean overlaps(OffsetRange range) {
-        return range.startOffset() < end.endOffset() && startOffset < range.endOffset();
+        return getOffsets().overlapsRange(range);
     }
 
     /** Returns the highest end offset of {@code extents}, and at least {@code minOffset}. */

@@ -2,6 +2,7 @@ package io.tierlog.objectformat;
 
 import io.tierlog.metadata.TailStream;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.UUID;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -69,6 +70,11 @@ public record TailKey(UUID clusterId, @Nullable Integer slot, long streamId, lon
     public String formatStreamPrefix() {
         return slot == null
                 ? String.format(Locale.ROOT, "%s%016d_", formatClusterPrefix(clusterId), streamId)
-                : String.format(Locale.ROOT, "%s%x/%016d/", formatClusterPrefix(clusterId), slot, streamId);
+                : String.format(Locale.ROOT, "%s%016d/", formatSlotPrefix(), streamId);
+    }
+
+    /** Returns the prefix of all streams in the slot of this key, which must have one. */
+    public String formatSlotPrefix() {
+        return String.format(Locale.ROOT, "%s%x/", formatClusterPrefix(clusterId), Objects.requireNonNull(slot));
     }
 }

@@ -62,7 +62,7 @@ public final class LocalRestore {
     }
 
     /** Starts the local store, if the cluster has one, and returns a client with the nodes' credentials. */
-    public ObjectStore openStore(NodeConfig config) throws IOException, InterruptedException {
+    public ObjectStore openStore(NodeConfig.Store settings) throws IOException, InterruptedException {
         if (layout.s3Endpoint() == null) {
             ClusterStarter starter = new ClusterStarter(directory, System.getenv(), _ -> {});
             if (!directory.getNode(NodeName.STORE).isRunning()) {
@@ -77,7 +77,7 @@ public final class LocalRestore {
         String sessionToken = environment.get("AWS_SESSION_TOKEN");
         return new S3ObjectStore(
                 new S3Config(
-                        config.store().withDefaultRegion(environment.get("AWS_REGION")),
+                        settings.withDefaultRegion(environment.get("AWS_REGION")),
                         StaticCredentialsProvider.create(
                                 sessionToken == null
                                         ? AwsBasicCredentials.create(accessKeyId, secretAccessKey)

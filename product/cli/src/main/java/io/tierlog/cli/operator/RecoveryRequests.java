@@ -1,14 +1,12 @@
 package io.tierlog.cli.operator;
 
 import io.tierlog.common.RequestException;
+import io.tierlog.runtime.system.ParallelCalls;
 import io.tierlog.server.operator.OperatorClient;
 import io.tierlog.server.operator.OperatorRequest;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.CancellationException;
-import java.util.stream.Gatherers;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.protocol.Errors;
 
@@ -16,11 +14,6 @@ import org.apache.kafka.common.protocol.Errors;
 final class RecoveryRequests {
     private static final int MAX_CONCURRENT_PARTITIONS = 32;
     private static final Duration STORE_RETRY_TIMEOUT = Duration.ofSeconds(10);
-
-    /** The requests for one partition. */
-    interface PartitionCall<R> {
-        R sendRequests(TopicPartition partition) throws IOException, InterruptedException;
-    }
 
     private RecoveryRequests() {}
 
@@ -41,21 +34,8 @@ final class RecoveryRequests {
     }
 
     /** Returns the results in the order of {@code partitions}. A failure ends the calls that have not completed. */
-    static <R> List<R> callForPartitions(List<TopicPartition> partitions, PartitionCall<R> call) throws IOException {
-        try {
-            return partitions.stream()
-                    .gather(Gatherers.mapConcurrent(MAX_CONCURRENT_PARTITIONS, partition -> {
-                        try {
-                            return call.sendRequests(partition);
-                        } catch (IOException failure) {
-                            throw new UncheckedIOException(failure);
-                        } catch (InterruptedException interruption) {
-                            throw new CancellationException("The requests for " + partition + " were interrupted");
-                        }
-                    }))
-                    .toList();
-        } catch (UncheckedIOException failure) {
-            throw failure.getCause();
-        }
+    static <R> List<R> callForPartitions(List<TopicPartition> partitions, ParallelCalls.IoCall<TopicPartition, R> call)
+            throws IOException {
+        return ParallelCalls.applyToAll(partitions, MAX_CONCURRENT_PARTITIONS, call);
     }
 }

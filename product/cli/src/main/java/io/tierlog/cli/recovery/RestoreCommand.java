@@ -1,24 +1,18 @@
 package io.tierlog.cli.recovery;
 
 import io.tierlog.broker.health.ClusterProbe;
-import io.tierlog.cli.cluster.ClusterDirectory;
 import io.tierlog.cli.cluster.LocalRestore;
 import io.tierlog.cli.support.BaseCommand;
-import io.tierlog.cli.support.CommandException;
-import io.tierlog.common.Metrics;
 import io.tierlog.common.config.NodeConfig;
 import io.tierlog.controller.restore.ClusterRestorer;
 import io.tierlog.controller.restore.RestoreReport;
 import io.tierlog.objectstore.ObjectStore;
-import io.tierlog.objectstore.s3.S3ObjectStore;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.UUID;
-import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 @Command(
@@ -29,25 +23,10 @@ import picocli.CommandLine.Option;
                     + " controllers start empty and join. It is refused while a controller or a broker of the cluster runs. Object deletion stays off"
                     + " until 'tierlog enable-deletion'."
         })
+@SuppressWarnings("NullAway.Init")
 public final class RestoreCommand extends BaseCommand {
-    @Option(names = "--config", paramLabel = "FILE", description = "The properties file of the controller to restore.")
-    @Nullable
-    Path configFile;
-
-    @Option(
-            names = "--directory",
-            paramLabel = "DIR",
-            description =
-                    "In place of --config: the directory of a 'cluster start'. Starts its local store if necessary.")
-    @Nullable
-    Path clusterPath;
-
-    @Option(
-            names = "--cluster-id",
-            paramLabel = "UUID",
-            description = "The cluster to restore, if the bucket holds several.")
-    @Nullable
-    UUID clusterId;
+    @Mixin
+    RestoreTarget target;
 
     @Option(
             names = "--dry-run",
@@ -56,35 +35,19 @@ public final class RestoreCommand extends BaseCommand {
 
     @Override
     protected void runCommand() throws IOException, InterruptedException {
-        checkUsage(configFile == null || clusterPath == null, "--config and --directory cannot be given together");
-        Path localPath = clusterPath != null ? clusterPath : findEnclosingCluster();
-        LocalRestore localRestore = localPath == null ? null : new LocalRestore(localPath, this::printMessage);
+        LocalRestore localRestore = target.findLocalCluster();
         if (localRestore != null && !dryRun) {
             localRestore.requireErasedCluster();
         }
-        NodeConfig config = localRestore != null
-                ? localRestore.loadConfig(configFile)
-                : NodeConfig.load(configFile, System.getenv());
-        if (config.role() != NodeConfig.Role.CONTROLLER) {
-            throw new CommandException("restore needs a configuration with role=controller");
-        }
+        NodeConfig config = target.loadConfig();
         RestoreReport report;
-        try (ObjectStore store =
-                localRestore != null ? localRestore.openStore(config) : S3ObjectStore.create(config, new Metrics())) {
+        try (ObjectStore store = target.openStore(config.store())) {
             report = dryRun
-                    ? ClusterRestorer.previewRestore(store, clusterId)
+                    ? ClusterRestorer.previewRestore(store, target.clusterId)
                     : ClusterRestorer.restoreController(
-                            config, store, clusterId, localRestore != null ? null : ClusterProbe::probeBroker);
+                            config, store, target.clusterId, localRestore != null ? null : ClusterProbe::probeBroker);
         }
         printResult(report, formatReport(report, config));
-    }
-
-    /** Returns the directory of the local cluster to which {@code --config} belongs, or null. */
-    private @Nullable Path findEnclosingCluster() {
-        Path path = configFile == null
-                ? null
-                : configFile.toAbsolutePath().resolve("../..").normalize();
-        return path != null && ClusterDirectory.containsCluster(path) ? path : null;
     }
 
     private String formatReport(RestoreReport report, NodeConfig config) {

@@ -111,7 +111,8 @@ public final class ClusterRestorer {
         return new Result(image, createReport(snapshot, image, findings, damageByKey));
     }
 
-    private static UUID selectCluster(MetadataBucket bucket, @Nullable UUID requestedId)
+    /** Returns {@code requestedId} or, if that is null, the only cluster in the bucket. */
+    public static UUID selectCluster(MetadataBucket bucket, @Nullable UUID requestedId)
             throws IOException, InterruptedException {
         List<UUID> clusterIds = RetryingStore.retryCall(bucket::listClusterIds);
         if (clusterIds.isEmpty()) {
@@ -120,7 +121,8 @@ public final class ClusterRestorer {
         }
         if (requestedId == null && clusterIds.size() > 1) {
             throw new IOException(
-                    "The bucket holds the clusters %s; select one with --cluster-id".formatted(clusterIds));
+                    "The bucket holds the clusters %s; select one with --cluster-id, or on a reader with metadata.cluster.id"
+                            .formatted(clusterIds));
         }
         if (requestedId != null && !clusterIds.contains(requestedId)) {
             throw new IOException(

@@ -56,9 +56,44 @@ public final class MetadataLoader {
                                 .formatted(damageByKey, IncrementId.formatPrefix(clusterId)));
     }
 
-    private MetadataImage applyIncrements(MetadataImage snapshot) throws IOException, InterruptedException {
-        IncrementListing listing = RetryingStore.retryCall(
-                () -> bucket.listIncrements(snapshot.clusterId(), SnapshotId.fromImage(snapshot)));
+    /**
+     * Returns the latest image that the objects in a replica of the bucket yield so far. It may refer to deleted objects.
+     *
+     * @param previous an earlier result or null. It is continued if possible, and the result never precedes it
+     */
+    public static MetadataImage loadArrivedImage(
+            ObjectStore store, UUID clusterId, @Nullable MetadataImage previous, Map<String, String> damageByKey)
+            throws IOException, InterruptedException {
+        MetadataLoader loader = new MetadataLoader(store, damageByKey);
+        List<SnapshotId> snapshots = RetryingStore.retryCall(() -> loader.bucket.listCluster(clusterId))
+                .snapshots();
+        MetadataImage image = previous == null ? null : loader.applyChain(previous, loader.listIncrements(previous));
+        for (SnapshotId id : snapshots.reversed()) {
+            if (image != null
+                    && id.formatKey().compareTo(SnapshotId.fromImage(image).formatKey()) <= 0) {
+                break;
+            }
+            try {
+                MetadataImage snapshot = RetryingStore.retryCall(() -> loader.bucket.loadSnapshot(id));
+                return loader.applyChain(snapshot, loader.listIncrements(snapshot));
+            } catch (CorruptDataException e) {
+                damageByKey.put(id.formatKey(), String.valueOf(e.getMessage()));
+            }
+        }
+        if (image == null) {
+            throw new IOException("The bucket holds no intact metadata snapshot of clusterId=%s (damaged objects: %s)"
+                    .formatted(clusterId, damageByKey));
+        }
+        return image;
+    }
+
+    private IncrementListing listIncrements(MetadataImage image) throws IOException, InterruptedException {
+        return RetryingStore.retryCall(() -> bucket.listIncrements(image.clusterId(), SnapshotId.fromImage(image)));
+    }
+
+    /** Applies the intact increments of {@code listing} as far as they continue {@code snapshot}. */
+    private MetadataImage applyChain(MetadataImage snapshot, IncrementListing listing)
+            throws IOException, InterruptedException {
         IncrementListing readable = listing;
         MetadataImage image = snapshot;
         while (true) {
@@ -83,6 +118,12 @@ public final class MetadataLoader {
                 image = increment.applyEntries(image);
             }
         }
+        return image;
+    }
+
+    private MetadataImage applyIncrements(MetadataImage snapshot) throws IOException, InterruptedException {
+        IncrementListing listing = listIncrements(snapshot);
+        MetadataImage image = applyChain(snapshot, listing);
         if (listing.hasPublishedEntriesAfter(
                 image.generation(), image.position().index())) {
             throw new IOException(

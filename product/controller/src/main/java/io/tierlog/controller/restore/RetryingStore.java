@@ -17,7 +17,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Blocking calls to the store for a restore, each repeated a few times. Thread-safe. */
-final class RetryingStore implements ObjectReader {
+public final class RetryingStore implements ObjectReader {
     private static final int MAX_ATTEMPTS = 8;
 
     private final ObjectStore store;
@@ -27,7 +27,7 @@ final class RetryingStore implements ObjectReader {
     }
 
     /** Returns the result of {@code call}, or throws the failure of its last attempt. */
-    static <T> T retryCall(Supplier<CompletableFuture<T>> call) throws IOException, InterruptedException {
+    public static <T> T retryCall(Supplier<CompletableFuture<T>> call) throws IOException, InterruptedException {
         Backoff backoff = Backoff.createForStoreCalls(new SplittableRandom());
         ReadAttempts attempts = new ReadAttempts(MAX_ATTEMPTS);
         while (true) {

@@ -20,13 +20,13 @@ import java.util.UUID;
  * Creates the partitions that have segments in the bucket but are missing from the snapshot of a restore. Their replicas
  * are unknown, so each is read-only until {@link AssignmentAdoption} replaces its state, or until it is recovered.
  */
-final class UnknownPartitions {
+public final class UnknownPartitions {
     private static final int REPLICATION_FACTOR = 3;
 
     private UnknownPartitions() {}
 
     /** Returns the records that add {@code partitionId}, and the partitions before it, to {@code image}. */
-    static List<MetadataRecord> createRecords(MetadataImage image, PartitionId partitionId) {
+    public static List<MetadataRecord> createRecords(MetadataImage image, PartitionId partitionId) {
         List<MetadataRecord> records = new ArrayList<>();
         if (image.getPartition(partitionId) != null || partitionId.index() >= MetadataLimits.MAX_PARTITION_COUNT) {
             return records;

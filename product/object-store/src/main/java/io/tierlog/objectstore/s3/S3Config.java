@@ -41,11 +41,11 @@ public record S3Config(
                 StaticCredentialsProvider.create(AwsBasicCredentials.create(accessKeyId, secretAccessKey)));
     }
 
-    static S3Config createForNode(NodeConfig node, Map<String, String> environment, int maxConnections) {
+    static S3Config createForNode(NodeConfig.Store settings, Map<String, String> environment, int maxConnections) {
         // Without a region the SDK would query the instance metadata service, which only Amazon's machines have.
-        NodeConfig.Store store = node.store().endpoint() == null
-                ? node.store()
-                : node.store().withDefaultRegion(environment.getOrDefault("AWS_REGION", DEFAULT_ENDPOINT_REGION));
+        NodeConfig.Store store = settings.endpoint() == null
+                ? settings
+                : settings.withDefaultRegion(environment.getOrDefault("AWS_REGION", DEFAULT_ENDPOINT_REGION));
         // A refresh inside a call would delay the acknowledgements that wait for that call.
         return new S3Config(
                 store,

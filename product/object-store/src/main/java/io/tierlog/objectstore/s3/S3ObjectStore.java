@@ -4,6 +4,10 @@ import io.tierlog.common.Metrics;
 import io.tierlog.common.config.NodeConfig;
 import io.tierlog.common.format.Checksums;
 import io.tierlog.objectstore.ObjectStore;
+import io.tierlog.objectstore.ObjectStore.MultipartUpload;
+import io.tierlog.objectstore.ObjectStore.ObjectPage;
+import io.tierlog.objectstore.ObjectStore.ObjectSummary;
+import io.tierlog.objectstore.ObjectStore.UploadedPart;
 import io.tierlog.objectstore.ObjectStoreException;
 import io.tierlog.objectstore.UploadPacer;
 import java.io.EOFException;
@@ -72,7 +76,13 @@ public final class S3ObjectStore implements ObjectStore {
 
     /** As {@link #create(NodeConfig, Metrics)}, for a process that budgets its file descriptors. */
     public static S3ObjectStore create(NodeConfig nodeConfig, Metrics metrics, int maxConnections) {
-        return new S3ObjectStore(S3Config.createForNode(nodeConfig, System.getenv(), maxConnections), metrics);
+        return new S3ObjectStore(S3Config.createForNode(nodeConfig.store(), System.getenv(), maxConnections), metrics);
+    }
+
+    /** As {@link #create(NodeConfig, Metrics)}, for any bucket. */
+    public static S3ObjectStore create(NodeConfig.Store settings, Metrics metrics) {
+        return new S3ObjectStore(
+                S3Config.createForNode(settings, System.getenv(), S3Config.DEFAULT_MAX_CONNECTIONS), metrics);
     }
 
     @Override

@@ -1,0 +1,8 @@
+package io.tierlog.cli.standby;
+
+import picocli.CommandLine.Command;
+
+@Command(name = "standby", description = "Check a replica of the bucket, or take over from it in a second site.")
+public final class StandbyCommand {
+    private StandbyCommand() {}
+}

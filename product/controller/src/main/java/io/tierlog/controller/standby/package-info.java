@@ -1,0 +1,4 @@
+@NullMarked
+package io.tierlog.controller.standby;
+
+import org.jspecify.annotations.NullMarked;
