@@ -2,6 +2,7 @@ package io.tierlog.objectstore.s3;
 
 import io.tierlog.common.Histogram;
 import io.tierlog.common.Metrics;
+import io.tierlog.common.io.Futures;
 import io.tierlog.common.io.Threads;
 import io.tierlog.objectstore.ObjectStoreException;
 import io.tierlog.objectstore.ObjectStoreException.Reason;
@@ -67,10 +68,13 @@ final class S3CallExecutor implements AutoCloseable {
                 task.run();
             }));
 
+    private final RangeSigner signer;
+    private final RangeClient rangeClient;
     private final LongAdder requestCount;
     private final LongAdder errorCount;
     private final LongAdder throttledCount;
     private final LongAdder timeoutCount;
+    private final LongAdder sdkRangeCount;
     private final LongAdder replacedConnectionCount;
     private final LongAdder inFlightCount = new LongAdder();
 
@@ -86,10 +90,15 @@ final class S3CallExecutor implements AutoCloseable {
         this.uploadTimeouts = new TransferTimeouts(config);
         this.downloadTimeouts = new TransferTimeouts(config);
         this.trustManagers = S3Clients.loadTrustManagers(config.store().caFile());
+        this.signer = new RangeSigner(S3Clients.createAuthScheme(config), config.credentialsProvider());
+        this.rangeClient = new RangeClient(signer, trustManagers, executor, config.getMaxRangeConnections());
         requestCount = metrics.createCounter("store_requests_total", "Object store calls.");
         errorCount = metrics.createCounter("store_errors_total", "Failed object store calls.");
         throttledCount = metrics.createCounter("store_throttled_total", "Object store calls that were throttled.");
         timeoutCount = metrics.createCounter("store_timeouts_total", "Object store calls that timed out.");
+        sdkRangeCount = metrics.createCounter(
+                "store_sdk_range_requests_total",
+                "Ranged GETs that the SDK sent, at several times the CPU time: the first ones, failed ones, and all through an HTTP proxy.");
         replacedConnectionCount = metrics.createCounter(
                 "store_replaced_connections_total",
                 "Connections to the object store that were closed after a slow PUT.");
@@ -113,16 +122,62 @@ final class S3CallExecutor implements AutoCloseable {
     /**
      * As {@link #submitCall}, for a call that receives {@code bodyBytes}, with a timeout of {@link TransferTimeouts}.
      *
-     * @param cold runs it on a thread that yields the CPU to live traffic; the callers bound the number of such calls
      * @param hasProgress whether the response has begun
      */
-    <T> CompletableFuture<T> submitDownload(
-            String key, int bodyBytes, boolean cold, BooleanSupplier hasProgress, Call<T> call) {
+    <T> CompletableFuture<T> submitDownload(String key, int bodyBytes, BooleanSupplier hasProgress, Call<T> call) {
         return submitTask(
-                cold ? coldExecutor : executor,
+                executor,
                 "GetObject",
                 key,
                 () -> executeTransfer(downloadTimeouts, bodyBytes, hasProgress::getAsBoolean, call));
+    }
+
+    /**
+     * Downloads a range on threads that yield the CPU to live traffic: by the {@link RangeClient}, or if that declines, by {@code
+     * sdkAction}. The callers bound the number of such calls.
+     */
+    CompletableFuture<Void> submitRange(RangeDownload download, Action sdkAction) {
+        int bodyBytes = download.getTarget().limit();
+        Duration timeout = downloadTimeouts.getTimeout(bodyBytes);
+        long startNanos = System.nanoTime();
+        CompletableFuture<Void> result = new CompletableFuture<>();
+        inFlightCount.increment();
+        rangeClient.downloadRange(download, timeout).whenComplete((isDownloaded, failure) -> {
+            inFlightCount.decrement();
+            if (failure == null && !isDownloaded) {
+                Futures.forwardOutcome(submitSdkRange(download, sdkAction), result);
+                return;
+            }
+            Duration duration = Duration.ofNanos(System.nanoTime() - startNanos);
+            requestCount.increment();
+            getCallDurations("GetObject").recordDuration(duration.toNanos());
+            if (failure == null) {
+                downloadTimeouts.recordSuccess(bodyBytes, duration);
+                result.complete(null);
+                return;
+            }
+            if (classifyFailure(failure) == Reason.TIMED_OUT) {
+                downloadTimeouts.recordTimeout(bodyBytes, timeout, download.hasResponse());
+            }
+            result.completeExceptionally(recordFailure("GetObject", download.getKey(), failure));
+        });
+        return result;
+    }
+
+    private CompletableFuture<Void> submitSdkRange(RangeDownload download, Action action) {
+        sdkRangeCount.increment();
+        Call<Boolean> call = (client, timeout) -> {
+            action.execute(client, timeout);
+            signer.adoptLastRequest(download.getKey());
+            return true;
+        };
+        int bodyBytes = download.getTarget().limit();
+        return submitTask(
+                        coldExecutor,
+                        "GetObject",
+                        download.getKey(),
+                        () -> executeTransfer(downloadTimeouts, bodyBytes, download::hasResponse, call))
+                .thenAccept(_ -> {});
     }
 
     /** As {@link #submitCall}, for a call that sends {@code bodyBytes}, with a timeout of {@link TransferTimeouts}. */
@@ -255,6 +310,7 @@ final class S3CallExecutor implements AutoCloseable {
     public void close() {
         executor.shutdownNow();
         coldExecutor.shutdownNow();
+        rangeClient.close();
         // An interrupt does not end a platform thread's read of a socket.
         closeClient();
         executor.close();
@@ -288,7 +344,7 @@ final class S3CallExecutor implements AutoCloseable {
             throw new IllegalStateException("The store client is closed");
         }
         return clientsBySocketTimeout.computeIfAbsent(
-                socketTimeout, _ -> S3Clients.createClient(config, trustManagers, socketTimeout));
+                socketTimeout, _ -> S3Clients.createClient(config, signer, trustManagers, socketTimeout));
     }
 
     static Reason classifyFailure(Throwable failure) {

@@ -19,6 +19,8 @@ import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
 import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
 import software.amazon.awssdk.http.TlsTrustManagersProvider;
 import software.amazon.awssdk.http.apache5.Apache5HttpClient;
+import software.amazon.awssdk.http.auth.spi.scheme.AuthScheme;
+import software.amazon.awssdk.identity.spi.AwsCredentialsIdentity;
 import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.retries.StandardRetryStrategy;
 import software.amazon.awssdk.retries.api.BackoffStrategy;
@@ -29,27 +31,41 @@ import software.amazon.awssdk.services.s3.S3ClientBuilder;
 /** Builds the AWS SDK client. */
 public final class S3Clients {
 
-    private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(5);
+    static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(5);
 
     /** Shorter than the idle timeouts of the services (20 s on Amazon S3), so that pooled connections are open. */
-    private static final Duration MAX_CONNECTION_IDLE_TIME = Duration.ofSeconds(10);
+    static final Duration MAX_CONNECTION_IDLE_TIME = Duration.ofSeconds(10);
 
     /** A new connection resolves the endpoint again, so busy connections spread over its addresses. */
-    private static final Duration MAX_CONNECTION_AGE = Duration.ofMinutes(5);
+    static final Duration MAX_CONNECTION_AGE = Duration.ofMinutes(5);
 
     private S3Clients() {}
 
     public static S3Client createClient(S3Config config) {
-        return createClient(config, loadTrustManagers(config.store().caFile()), config.getSocketTimeout());
+        return createClient(
+                config,
+                createAuthScheme(config),
+                loadTrustManagers(config.store().caFile()),
+                config.getSocketTimeout());
+    }
+
+    static AuthScheme<AwsCredentialsIdentity> createAuthScheme(S3Config config) {
+        return switch (config.store().api()) {
+            case S3 -> new ChecksummedPayloadAuthScheme();
+            case GCS -> new GoogleAuthScheme();
+        };
     }
 
     /** Creates a client; {@code trustManagers} is null for the JVM's trusted authorities, and a zero {@code socketTimeout} is unlimited. */
     static S3Client createClient(
-            S3Config config, @Nullable TlsTrustManagersProvider trustManagers, Duration socketTimeout) {
+            S3Config config,
+            AuthScheme<AwsCredentialsIdentity> authScheme,
+            @Nullable TlsTrustManagersProvider trustManagers,
+            Duration socketTimeout) {
         S3ClientBuilder builder = S3Client.builder()
                 .credentialsProvider(config.credentialsProvider())
                 .httpClientBuilder(Apache5HttpClient.builder()
-                        .maxConnections(config.maxConnections())
+                        .maxConnections(config.maxConnections() - config.getMaxRangeConnections())
                         .tlsTrustManagersProvider(trustManagers)
                         .connectionTimeout(CONNECT_TIMEOUT)
                         .connectionMaxIdleTime(MAX_CONNECTION_IDLE_TIME)
@@ -60,11 +76,7 @@ public final class S3Clients {
                 .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED)
                 // Older S3-compatible services refuse DeleteObjects without Content-MD5.
                 .addPlugin(LegacyMd5Plugin.create())
-                .putAuthScheme(
-                        switch (config.store().api()) {
-                            case S3 -> new ChecksummedPayloadAuthScheme();
-                            case GCS -> new GoogleAuthScheme();
-                        })
+                .putAuthScheme(authScheme)
                 .overrideConfiguration(override -> override.retryStrategy(createRetryStrategy()));
         if (config.store().endpoint() != null) {
             builder.endpointOverride(config.store().endpoint()).forcePathStyle(true);

@@ -60,6 +60,11 @@ public record S3Config(
         return new S3Config(store, credentialsProvider, timeout, maxConnections);
     }
 
+    /** Returns the part of {@code maxConnections} that belongs to the {@link RangeClient}. */
+    int getMaxRangeConnections() {
+        return maxConnections / 4;
+    }
+
     Duration getSocketTimeout() {
         return baseTimeout.multipliedBy(2);
     }

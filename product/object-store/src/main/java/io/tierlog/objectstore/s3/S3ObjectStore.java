@@ -205,7 +205,7 @@ public final class S3ObjectStore implements ObjectStore {
     @Override
     public CompletableFuture<byte[]> getObject(String key) {
         AtomicBoolean hasResponse = new AtomicBoolean();
-        return executor.submitDownload(key, UNKNOWN_BODY_BYTES, false, hasResponse::get, (client, timeout) -> {
+        return executor.submitDownload(key, UNKNOWN_BODY_BYTES, hasResponse::get, (client, timeout) -> {
             byte[] content = client.getObject(
                     request -> request.bucket(bucket).key(key).overrideConfiguration(timeout), (response, body) -> {
                         hasResponse.set(true);
@@ -220,28 +220,23 @@ public final class S3ObjectStore implements ObjectStore {
 
     @Override
     public CompletableFuture<Void> getRange(String key, long position, ByteBuffer destination) {
-        ByteBuffer target = destination.slice();
-        if (!target.hasRemaining()) {
+        if (!destination.hasRemaining()) {
             return CompletableFuture.completedFuture(null);
         }
-        String range = position + "-" + (position + target.remaining() - 1);
-        AtomicBoolean hasResponse = new AtomicBoolean();
-        return executor.submitDownload(
-                key,
-                target.remaining(),
-                true,
-                hasResponse::get,
+        RangeDownload download = new RangeDownload(key, position, destination);
+        CompletableFuture<Void> result = executor.submitRange(
+                download,
                 // The timeout covers the body only if a response transformer reads it.
                 (client, timeout) -> client.getObject(
                         request -> request.bucket(bucket)
                                 .key(key)
-                                .range("bytes=" + range)
+                                .range(download.getRangeHeader())
                                 .overrideConfiguration(timeout),
                         (response, body) -> {
-                            hasResponse.set(true);
-                            readRange(response, range, body, target.duplicate());
+                            readRange(response, download, body);
                             return null;
                         }));
+        return result.thenRun(() -> downloadedBytes.add(download.getTarget().limit()));
     }
 
     @Override
@@ -404,18 +399,20 @@ public final class S3ObjectStore implements ObjectStore {
                 : executor.submitUpload("PutObject", key, body.remaining(), call);
     }
 
-    private void readRange(GetObjectResponse response, String range, InputStream body, ByteBuffer target)
+    private static void readRange(GetObjectResponse response, RangeDownload download, InputStream body)
             throws IOException {
+        download.recordResponse();
+        String range = download.getRangeHeader();
         String contentRange = response.contentRange();
-        if (contentRange == null || !contentRange.startsWith("bytes " + range + "/")) {
-            // A store answers a range that crosses the end of the object with the part that exists.
-            boolean shortened = contentRange != null
-                    && contentRange.startsWith("bytes " + range.substring(0, range.indexOf('-') + 1));
+        if (!download.matchesContentRange(contentRange)) {
             throw new ObjectStoreException(
-                    shortened ? ObjectStoreException.Reason.OBJECT_TOO_SHORT : ObjectStoreException.Reason.UNAVAILABLE,
+                    download.matchesRangeStart(contentRange)
+                            ? ObjectStoreException.Reason.OBJECT_TOO_SHORT
+                            : ObjectStoreException.Reason.UNAVAILABLE,
                     "Requested range=%s, but received Content-Range=%s".formatted(range, contentRange),
                     null);
         }
+        ByteBuffer target = download.getTarget().duplicate();
         byte[] copyBuffer = new byte[Math.min(COPY_BUFFER_BYTES, target.remaining())];
         while (target.hasRemaining()) {
             int byteCount = body.read(copyBuffer, 0, Math.min(copyBuffer.length, target.remaining()));
@@ -423,7 +420,6 @@ public final class S3ObjectStore implements ObjectStore {
                 throw new EOFException("The response for range=%s lacks %d bytes".formatted(range, target.remaining()));
             }
             target.put(copyBuffer, 0, byteCount);
-            downloadedBytes.add(byteCount);
         }
     }
 

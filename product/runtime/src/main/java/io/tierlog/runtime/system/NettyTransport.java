@@ -57,7 +57,7 @@ public final class NettyTransport {
                 && info.lastDataSent() <= writeAge.toMillis() + KERNEL_CLOCK_TOLERANCE_MS;
     }
 
-    static IoHandlerFactory createIoHandlerFactory() {
+    public static IoHandlerFactory createIoHandlerFactory() {
         return IS_EPOLL ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
     }
 }

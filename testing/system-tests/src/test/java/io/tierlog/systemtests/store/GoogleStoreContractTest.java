@@ -41,6 +41,14 @@ class GoogleStoreContractTest extends ObjectStoreContract {
     }
 
     @Test
+    void acceptsTheSignaturesOfTheRangeClient() {
+        Metrics metrics = new Metrics();
+        try (ObjectStore newStore = createStore("gcs", SECRET, metrics)) {
+            checkRangeClient(newStore, metrics);
+        }
+    }
+
+    @Test
     void passesTheBucketCheck() {
         assertThat(BucketCheck.findProblems(store, "gcs")).isEmpty();
     }
@@ -69,6 +77,10 @@ class GoogleStoreContractTest extends ObjectStoreContract {
     }
 
     private ObjectStore createStore(String api, String secret) {
+        return createStore(api, secret, new Metrics());
+    }
+
+    private ObjectStore createStore(String api, String secret, Metrics metrics) {
         NodeConfig.Store settings = NodeConfig.Store.parse(Map.of(
                 "store.bucket",
                 TestCluster.BUCKET,
@@ -80,6 +92,6 @@ class GoogleStoreContractTest extends ObjectStoreContract {
                 api));
         return new S3ObjectStore(
                 new S3Config(settings, StaticCredentialsProvider.create(AwsBasicCredentials.create("GOOG1E", secret))),
-                new Metrics());
+                metrics);
     }
 }

@@ -40,6 +40,14 @@ class MinioContractTest extends ObjectStoreContract {
     }
 
     @Test
+    void acceptsTheSignaturesOfTheRangeClient() {
+        Metrics metrics = new Metrics();
+        try (ObjectStore newStore = new S3ObjectStore(TestCluster.createS3Config(server.getEndpoint()), metrics)) {
+            checkRangeClient(newStore, metrics);
+        }
+    }
+
+    @Test
     void bucketCheckAcceptsOnlyValidCredentials() {
         assertThat(BucketCheck.findProblems(store, "test")).isEmpty();
         S3Config wrongSecret = S3Config.createForEndpoint(

@@ -2,6 +2,7 @@ package io.tierlog.systemtests.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tierlog.common.Metrics;
 import io.tierlog.objectstore.ObjectStore;
 import io.tierlog.objectstore.ObjectStore.MultipartUpload;
 import io.tierlog.objectstore.ObjectStore.ObjectPage;
@@ -27,6 +28,21 @@ abstract class ObjectStoreContract {
     /** Returns the result, or throws an exception whose cause is the failure. */
     <T> T awaitResult(CompletableFuture<T> future) {
         return future.join();
+    }
+
+    /** Checks that a store that has made no call signs and sends every range but the first without the SDK. */
+    static void checkRangeClient(ObjectStore newStore, Metrics metrics) {
+        byte[] content = createContent(700_000);
+        for (String key : List.of("range/object", "range/a b+c=d%e&f/\u00e4")) {
+            newStore.putObject(key, ByteBuffer.wrap(content)).join();
+            for (int position = 0; position < 3; position++) {
+                ByteBuffer destination = ByteBuffer.allocateDirect(600_000);
+                newStore.getRange(key, position, destination).join();
+                assertThat(destination).isEqualTo(ByteBuffer.wrap(content, position, 600_000));
+            }
+            newStore.deleteObjects(List.of(key)).join();
+        }
+        assertThat(metrics.getValue("store_sdk_range_requests_total")).isEqualTo(1);
     }
 
     @Test

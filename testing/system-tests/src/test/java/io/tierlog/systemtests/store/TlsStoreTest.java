@@ -48,22 +48,15 @@ class TlsStoreTest {
         assertThat(startCluster(minio, emptyFile, "AES256").stderr())
                 .contains("Invalid setting store.ca.file=" + emptyFile);
         assertThat(startCluster(minio, otherCaFile, "on").stderr()).contains("store.sse", "expected AES256");
-        NodeConfig.Store untrusted = new NodeConfig.Store(
-                TestCluster.BUCKET,
-                minio.getEndpoint(),
-                S3Config.DEFAULT_ENDPOINT_REGION,
-                otherCaFile,
-                null,
-                NodeConfig.StoreApi.S3);
-        try (ObjectStore store = new S3ObjectStore(
-                new S3Config(
-                        untrusted,
-                        TestCluster.createS3Config(minio.getEndpoint()).credentialsProvider()),
-                new Metrics())) {
+        try (ObjectStore store = createStore(minio, otherCaFile, new Metrics())) {
             assertThat(BucketCheck.findProblems(store, "test"))
                     .singleElement()
                     .asString()
                     .contains("TLS handshake failed", "store.ca.file");
+        }
+        Metrics metrics = new Metrics();
+        try (ObjectStore store = createStore(minio, authority.getAuthorityFile(), metrics)) {
+            ObjectStoreContract.checkRangeClient(store, metrics);
         }
 
         assertThat(startCluster(minio, authority.getAuthorityFile(), "aes256")
@@ -122,5 +115,20 @@ class TlsStoreTest {
                 })
                 .limit(40)
                 .toList();
+    }
+
+    private static ObjectStore createStore(MinioServer minio, Path caFile, Metrics metrics) {
+        NodeConfig.Store settings = new NodeConfig.Store(
+                TestCluster.BUCKET,
+                minio.getEndpoint(),
+                S3Config.DEFAULT_ENDPOINT_REGION,
+                caFile,
+                null,
+                NodeConfig.StoreApi.S3);
+        return new S3ObjectStore(
+                new S3Config(
+                        settings,
+                        TestCluster.createS3Config(minio.getEndpoint()).credentialsProvider()),
+                metrics);
     }
 }
