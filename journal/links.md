@@ -45,6 +45,14 @@ One broker copies all partitions back, and after a failover it reads them again 
 ## Group offsets
 
 The source's offset is written only when it has changed, so consumers may move before producers. Coordinators refuse the link's client id for a promoted topic; otherwise a paused broker could rewind a group later.
+That comparison needs the offsets that the link has applied last. The first version kept them in memory, which [gave wrong offsets](bugs/link-undoes-group-reset.md).
+
+| Where to store them | Result |
+|---|---|
+| In the metadata | An entry every 5 s for each active group, and not atomic with the commit |
+| As the offsets of a second group | Users see it, it expires by itself, and a crash between the two commits replaces a local change |
+| A flag "written by the link" on each offset | After one local commit, later changes of the source cannot be recognized |
+| **In the group, beside its committed offsets** | One entry has both, so they agree after any crash or recovery. The coordinator compares, which also removes the race between the link's read and its commit. Such offsets take twice the memory until the link is deleted |
 
 ## Measurements
 
@@ -78,9 +86,9 @@ An independent tester (a model) read the code, and ran links from Kafka 4.4 on u
 |---|---|
 | Deletion of a topic during its reversal | It succeeded, and `link reverse` then reported success for the other topics. A hold refused the same deletion. Fixed: so does a reversal |
 | `security.protocol` with a leading space, through the operator API | Kafka's client trims it and the validation did not, so any login module and text passed, and the error quoted a token of `sasl.jaas.config`. Fixed |
-| A group reset from 15 to 3 in either cluster, then `link create --replace` and a promotion | The offset was 15; without the replacement, 3. The applied offsets are only in memory, and the fallback takes the higher offset. Open: `link-group-reset`. A fix must store them |
-| A group that advanced from 15 to 20 in the source after the promotion, then a reversal | It returned to 15. Open: `link-reverse-rewind`. Stored applied offsets would also tell this from a reset in Tierlog |
-| Loss of every broker's disk during a reversal, with 5 records that the bucket lacked, then 8 new records | With `remote.ack.enable=false` the source had the 5 lost ones and only the last 3 new ones. With the default, or without unstored records, the clusters were equal. Open: `local-ack-link-reverse` |
+| A group reset from 15 to 3 in either cluster, then `link create --replace` and a promotion | The offset was 15; without the replacement, 3. The applied offsets are only in memory, and the fallback takes the higher offset. [Fixed](bugs/link-undoes-group-reset.md) |
+| A group that advanced from 15 to 20 in the source after the promotion, then a reversal | It returned to 15. [Fixed](bugs/reversal-rewinds-group.md) |
+| Loss of every broker's disk during a reversal, with 5 records that the bucket lacked, then 8 new records | With `remote.ack.enable=false` the source had the 5 lost ones and only the last 3 new ones. With the default, or without unstored records, the clusters were equal. [Fixed](bugs/reversal-omits-records.md) |
 
 These showed no fault: a hold on a linked topic; deletion and a new copy, with `topic undelete --as` of the old one; compaction in Tierlog of imported committed and aborted transactions;
 a reader under both isolation levels, with a log that starts inside a transaction and an open one; and every link request by a user without permissions.

@@ -119,6 +119,13 @@ final class Replica implements PartitionReplication.Listener {
                 : writer.getDurability().awaitLatestOffset(readCommitted, timeoutMs);
     }
 
+    /** Completes once the bucket has the records that are committed now, whatever the topic's settings. */
+    CompletableFuture<Void> awaitStoredCommits(int timeoutMs) {
+        return writer == null
+                ? CompletableFuture.allOf()
+                : writer.getDurability().awaitBucket(log.getHighWatermark(), timeoutMs);
+    }
+
     @SuppressWarnings("ReferenceEquality") // Unchanged parts of an image keep their identity.
     void updateMetadata(Topic topic, Partition partition) {
         boolean visibleToReaders = partition.state() != served.getState()

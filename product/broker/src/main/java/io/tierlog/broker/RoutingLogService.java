@@ -25,6 +25,7 @@ import io.tierlog.coordinator.TransactionService;
 import io.tierlog.coordinator.participant.ProducerIdentity;
 import io.tierlog.coordinator.participant.TransactionRequest;
 import io.tierlog.coordinator.participant.TransactionalWrite;
+import io.tierlog.metadata.Link;
 import io.tierlog.metadata.MetadataImage;
 import io.tierlog.metadata.Topic;
 import io.tierlog.metadata.TopicChange;
@@ -190,17 +191,15 @@ final class RoutingLogService implements LogService {
     @Override
     public CompletableFuture<ListedOffset> listOffset(
             PartitionId partitionId, int leaderEpoch, long timestamp, boolean readCommitted, int timeoutMs) {
-        return runLeaderRequest(
-                partitionId,
-                leaderEpoch,
-                timeoutMs,
-                (LeaderRequest<ListedOffset> request) -> OffsetQueries.listOffset(
-                        request,
-                        timestamp,
-                        readCommitted,
-                        () -> getOwner(partitionId)
-                                .getReplica(partitionId)
-                                .awaitLatestOffset(readCommitted, timeoutMs)));
+        return runLeaderRequest(partitionId, leaderEpoch, timeoutMs, (LeaderRequest<ListedOffset> request) -> {
+            Replica replica = getOwner(partitionId).getReplica(partitionId);
+            if (timestamp == Link.STORED_END_TIMESTAMP) {
+                OffsetQueries.listStoredOffset(request, replica.awaitStoredCommits(timeoutMs));
+            } else {
+                OffsetQueries.listOffset(
+                        request, timestamp, readCommitted, () -> replica.awaitLatestOffset(readCommitted, timeoutMs));
+            }
+        });
     }
 
     @Override

@@ -173,6 +173,14 @@ public final class GroupCoordinator {
                 GroupOperation.createRead(groups -> groups.offsets().fetchOffsets(request, requireStable)));
     }
 
+    /** See {@link OffsetRequests#fetchImportedOffsets}. */
+    public CompletableFuture<OffsetFetchResponseData.OffsetFetchResponseGroup> fetchImportedOffsets(
+            OffsetFetchRequestData.OffsetFetchRequestGroup request) {
+        return submitRequest(
+                request.groupId(),
+                GroupOperation.createRead(groups -> groups.offsets().fetchImportedOffsets(request)));
+    }
+
     public CompletableFuture<List<OffsetDeleteResponseTopic>> deleteOffsets(
             String groupId, List<OffsetDeleteRequestTopic> topics, CommitSender sender) {
         return submitDeletion(groupId, offsets -> offsets.deleteOffsets(groupId, topics, sender));

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tierlog.common.OffsetRange;
 import io.tierlog.common.PartitionId;
 import io.tierlog.common.RequestException;
+import io.tierlog.common.format.FeatureLevels;
 import io.tierlog.common.io.EventLoop;
 import io.tierlog.common.io.NodeEnvironment;
 import io.tierlog.coordinator.log.GroupCheckpointer;
@@ -19,6 +20,7 @@ import io.tierlog.metadata.RemoteLog;
 import io.tierlog.metadata.TailStreams;
 import io.tierlog.metadata.Topic;
 import io.tierlog.metadata.TopicConfig;
+import io.tierlog.metadata.TopicLink;
 import io.tierlog.metadata.rpc.ControllerRequest;
 import io.tierlog.simulatedio.Simulation;
 import java.nio.ByteBuffer;
@@ -69,6 +71,7 @@ final class FakeBroker implements CoordinatorHost {
     int confirmationCount;
     int uploadWaitCount;
     boolean stallsUploads;
+    String clientId = "client";
 
     /** How far the cluster time of the image is behind. */
     long imageAgeMs;
@@ -165,6 +168,29 @@ final class FakeBroker implements CoordinatorHost {
         return new PartitionId(topicId, 0);
     }
 
+    /** Makes {@link #TOPIC} a topic of a link. */
+    void setLinkState(TopicLink.State state) {
+        Topic topic = topics.get(topicIds.get(TOPIC));
+        TopicLink link =
+                new TopicLink("move", topic.topicId(), state, new TreeMap<>(), new TreeMap<>(), List.of(), null);
+        topics = topics.plus(
+                topic.topicId(),
+                new Topic(
+                        topic.topicId(),
+                        TOPIC,
+                        topic.config(),
+                        topic.partitions(),
+                        Topic.NOT_DELETED,
+                        null,
+                        List.of(),
+                        0,
+                        null,
+                        0,
+                        link));
+        publishImage();
+        runFor(1);
+    }
+
     void deleteTopic(String name) {
         topics = topics.minus(topicIds.get(name));
         topicIds = topicIds.minus(name);
@@ -241,7 +267,7 @@ final class FakeBroker implements CoordinatorHost {
     }
 
     CommitSender createSender() {
-        return new CommitSender("client", null, getConnectionNanos());
+        return new CommitSender(clientId, null, getConnectionNanos());
     }
 
     double getUsageRatio() {
@@ -428,6 +454,7 @@ final class FakeBroker implements CoordinatorHost {
         storeTopic(Topic.OFFSETS_TOPIC_NAME, List.of(new Partition(createState(), remoteLog)));
         MetadataImage next = image.withChanges(copy -> {
             copy.generation = 0;
+            copy.featureLevel = FeatureLevels.SUPPORTED.maxLevel();
             copy.clusterTimeMs = clusterTimeMs;
             copy.topics = topics;
             copy.topicIdsByName = topicIds;

@@ -2,7 +2,6 @@ package io.tierlog.link;
 
 import io.tierlog.common.io.Futures;
 import io.tierlog.coordinator.consumer.TopicPattern;
-import io.tierlog.metadata.Link;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.Collections;
@@ -36,8 +35,7 @@ import org.jspecify.annotations.Nullable;
 /** Blocking calls of the stock admin client to one cluster. It connects at the first call. Thread-safe. */
 final class ClusterClient implements AutoCloseable {
     static final int TIMEOUT_MS = 10_000;
-    /** A source that is a Tierlog cluster would refuse the group offsets of a reversal under {@link Link#CLIENT_ID}. */
-    private static final String SOURCE_CLIENT_ID = "tierlog-remote-link";
+    static final String CLIENT_ID = "tierlog-link";
 
     private final Map<String, Object> settings;
     private @Nullable Admin admin;
@@ -56,7 +54,7 @@ final class ClusterClient implements AutoCloseable {
     static ClusterClient createForSource(String bootstrapServers, Map<String, String> securitySettings) {
         Map<String, String> settings = new HashMap<>(securitySettings);
         settings.put(CommonClientConfigs.BOOTSTRAP_SERVERS_CONFIG, bootstrapServers);
-        return new ClusterClient(settings, SOURCE_CLIENT_ID);
+        return new ClusterClient(settings, CLIENT_ID);
     }
 
     /** Returns the result of {@code future}, or throws its unchecked failure, or else a {@link KafkaException}. */

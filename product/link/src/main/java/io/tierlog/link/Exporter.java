@@ -80,7 +80,7 @@ final class Exporter {
         return new KafkaConsumer<>(settings, new ByteArrayDeserializer(), new ByteArrayDeserializer());
     }
 
-    /** Returns when the thread is interrupted or the topics change. The next call resumes, also after an exception. */
+    /** Returns when the thread is interrupted, or the topics or a leader change. The next call resumes, also after an exception. */
     void copyPartitions() {
         List<Topic> topics = listTopics();
         Map<TopicPartition, PartitionExport> currentExports = new HashMap<>();
@@ -105,6 +105,7 @@ final class Exporter {
             if (sourceCounts.isEmpty()) {
                 return;
             }
+            StoredEnds storedEnds = new StoredEnds(localCluster, sourceCounts.keySet());
             consumer.assign(sourceCounts.keySet());
             sourceCounts
                     .keySet()
@@ -115,7 +116,11 @@ final class Exporter {
             while (listTopics().stream().map(Topic::topicId).toList().equals(topicIds)
                     && (sourceCounts.size() == exports.size()
                             || System.nanoTime() - startNanos < PROBLEM_RETRY_DELAY.toNanos())) {
-                copyRecords(source, consumer, sourceCounts);
+                ConsumerRecords<byte[], byte[]> records = consumer.poll(POLL_TIMEOUT);
+                if (!storedEnds.awaitPositions(consumer::position)) {
+                    return;
+                }
+                copyRecords(source, consumer, records, sourceCounts);
             }
         }
     }
@@ -173,8 +178,10 @@ final class Exporter {
 
     /** Copies the records of one poll, except the first ones of a partition that {@code sourceCounts} shows as copied already. */
     private void copyRecords(
-            ClusterConnection source, Consumer<byte[], byte[]> consumer, Map<TopicPartition, Long> sourceCounts) {
-        ConsumerRecords<byte[], byte[]> records = consumer.poll(POLL_TIMEOUT);
+            ClusterConnection source,
+            Consumer<byte[], byte[]> consumer,
+            ConsumerRecords<byte[], byte[]> records,
+            Map<TopicPartition, Long> sourceCounts) {
         Map<TopicPartition, ArrayDeque<ConsumerRecord<byte[], byte[]>>> queues = new HashMap<>();
         for (TopicPartition partition : records.partitions()) {
             long copiedCount = Objects.requireNonNull(sourceCounts.get(partition))

@@ -1,5 +1,6 @@
 package io.tierlog.link;
 
+import io.tierlog.metadata.Link;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.SortedMap;
@@ -10,30 +11,14 @@ import org.apache.kafka.common.KafkaFuture;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.errors.UnknownMemberIdException;
-import org.jspecify.annotations.Nullable;
 
-/** Copies the source's group offsets. An offset that has not changed there never replaces one that was committed here. Owned by one thread. */
-final class GroupSynchronizer {
-    private final ClusterClient source;
-    private final ClusterClient local;
-    /** By group: the source's offsets that this process has last applied, as limited by the end of the copy. */
-    private final Map<String, Map<TopicPartition, OffsetAndMetadata>> appliedOffsets = new HashMap<>();
-
-    GroupSynchronizer(ClusterClient source, ClusterClient local) {
-        this.source = source;
-        this.local = local;
-    }
-
-    /** Without an {@code applied} offset, a local one that is ahead may be that of a consumer which has moved already. */
-    static boolean needsCopy(
-            OffsetAndMetadata offset, @Nullable OffsetAndMetadata applied, @Nullable OffsetAndMetadata current) {
-        if (current == null) {
-            return true;
-        }
-        return !offset.equals(current)
-                && (applied == null ? offset.offset() > current.offset() : !offset.equals(applied));
-    }
-
+/**
+ * Copies the source's group offsets. The group coordinators store what they have got, so an offset that has not changed in the source never
+ * replaces one that was committed here. Owned by one thread.
+ *
+ * @param imports the client with {@link Link#OFFSETS_CLIENT_ID}
+ */
+record GroupSynchronizer(ClusterClient source, ClusterClient imports) {
     /**
      * Copies the offsets of the partitions in {@code endOffsets}, limited to those, because a consumer beyond the end would reset its
      * position. Returns the failures by group.
@@ -41,10 +26,8 @@ final class GroupSynchronizer {
     SortedMap<String, String> copyOffsets(Map<TopicPartition, Long> endOffsets, boolean requireStable) {
         SortedMap<String, String> failures = new TreeMap<>();
         Map<String, Map<TopicPartition, OffsetAndMetadata>> sourceOffsets = new HashMap<>();
-        var listedOffsets = source.listGroupOffsets(requireStable);
-        appliedOffsets.keySet().retainAll(listedOffsets.keySet());
         visitResults(
-                listedOffsets,
+                source.listGroupOffsets(requireStable),
                 failures,
                 (groupId, offsets) -> offsets.forEach((partition, offset) -> {
                     Long endOffset = endOffsets.get(partition);
@@ -58,27 +41,12 @@ final class GroupSynchronizer {
                     }
                 }));
         Map<String, KafkaFuture<Void>> commits = new HashMap<>();
-        visitResults(local.listGroupOffsets(sourceOffsets.keySet(), false), failures, (groupId, currentOffsets) -> {
-            Map<TopicPartition, OffsetAndMetadata> applied = appliedOffsets.getOrDefault(groupId, Map.of());
-            Map<TopicPartition, OffsetAndMetadata> changes =
-                    new HashMap<>(sourceOffsets.getOrDefault(groupId, Map.of()));
-            changes.entrySet()
-                    .removeIf(entry -> !needsCopy(
-                            entry.getValue(), applied.get(entry.getKey()), currentOffsets.get(entry.getKey())));
-            commits.put(
-                    groupId,
-                    changes.isEmpty()
-                            ? KafkaFuture.completedFuture(null)
-                            : local.obtainAdmin()
-                                    .alterConsumerGroupOffsets(groupId, changes)
-                                    .all());
-        });
-        visitResults(
-                commits,
-                failures,
-                (groupId, _) -> appliedOffsets
-                        .computeIfAbsent(groupId, _ -> new HashMap<>())
-                        .putAll(sourceOffsets.getOrDefault(groupId, Map.of())));
+        sourceOffsets.forEach((groupId, offsets) -> commits.put(
+                groupId,
+                imports.obtainAdmin()
+                        .alterConsumerGroupOffsets(groupId, offsets)
+                        .all()));
+        visitResults(commits, failures, (_, _) -> {});
         return failures;
     }
 

@@ -35,6 +35,7 @@ final class LinkWorker implements AutoCloseable {
     private final Link link;
     private final ClusterClient source;
     private final ClusterClient local;
+    private final ClusterClient imports;
     private final Importer importer;
     private final Exporter exporter;
     private final TopicSynchronizer topicSynchronizer;
@@ -53,11 +54,12 @@ final class LinkWorker implements AutoCloseable {
         this.link = link;
         this.source = ClusterClient.createForSource(
                 link.source().bootstrapServers(), link.source().clientSettings());
-        this.local = new ClusterClient(host.localSettings(), Link.CLIENT_ID);
+        this.local = new ClusterClient(host.localSettings(), ClusterClient.CLIENT_ID);
+        this.imports = new ClusterClient(host.localSettings(), Link.OFFSETS_CLIENT_ID);
         this.importer = new Importer(host, link, source, local);
         this.exporter = new Exporter(host, link, source, local);
         this.topicSynchronizer = new TopicSynchronizer(host, link, source);
-        this.groupSynchronizer = new GroupSynchronizer(source, local);
+        this.groupSynchronizer = new GroupSynchronizer(source, imports);
         this.coordinator = Executors.newSingleThreadScheduledExecutor(
                 Thread.ofPlatform().name("link-coordinator").daemon().factory());
         this.copyThreads = List.of(
@@ -91,7 +93,7 @@ final class LinkWorker implements AutoCloseable {
 
     CompletableFuture<CutoverStep> reverseTopics(@Nullable String topicName, ChangeOrigin origin) {
         return runCutover(() -> {
-            CutoverStep step = new Reversal(host, link, source, local, exporter)
+            CutoverStep step = new Reversal(host, link, source, local, imports, exporter)
                     .reverseTopics(() -> selectTopics(topicName), origin);
             String failure = failures.get(EXPORT_ACTIVITY);
             return step.outcome() == CutoverStep.Outcome.DONE || failure == null
@@ -114,6 +116,7 @@ final class LinkWorker implements AutoCloseable {
         coordinator.shutdown();
         source.close();
         local.close();
+        imports.close();
     }
 
     private List<Topic> selectTopics(@Nullable String topicName) {

@@ -31,9 +31,11 @@ import org.apache.kafka.common.message.InitProducerIdRequestData;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.InitProducerIdRequest;
 import org.apache.kafka.common.requests.InitProducerIdResponse;
+import org.jspecify.annotations.Nullable;
 
 /** Moves promoted topics back to the source: it starts the {@link Exporter}, ends the writes here, and translates the group offsets. */
-record Reversal(LinkHost host, Link link, ClusterClient source, ClusterClient local, Exporter exporter) {
+record Reversal(
+        LinkHost host, Link link, ClusterClient source, ClusterClient local, ClusterClient imports, Exporter exporter) {
     private static final int SCAN_WAIT_MS = 10;
 
     /** {@code selection} returns the topics from the current image. */
@@ -158,14 +160,26 @@ record Reversal(LinkHost host, Link link, ClusterClient source, ClusterClient lo
         return export;
     }
 
-    /** Returns a warning about the groups that have members in the source, whose offsets stay. */
+    /**
+     * Copies the offsets that have changed here since their import, and those that the source lacks. Returns a warning about the groups that have
+     * members in the source, whose offsets stay.
+     */
     private String copyGroupOffsets(Set<TopicPartition> partitions) {
         SortedMap<String, KafkaFuture<Void>> commits = new TreeMap<>();
         try (Consumer<byte[], byte[]> consumer = exporter.createConsumer(SCAN_WAIT_MS)) {
-            local.listGroupOffsets(true).forEach((groupId, offsets) -> {
+            var localOffsets = local.listGroupOffsets(true);
+            var importedOffsets = imports.listGroupOffsets(localOffsets.keySet(), false);
+            var sourceOffsets = source.listGroupOffsets(localOffsets.keySet(), false);
+            localOffsets.forEach((groupId, offsets) -> {
                 Map<TopicPartition, OffsetAndMetadata> translatedOffsets = new HashMap<>();
                 ClusterClient.awaitResult(offsets).forEach((partition, offset) -> {
-                    if (offset != null && partitions.contains(partition)) {
+                    if (offset == null || !partitions.contains(partition)) {
+                        return;
+                    }
+                    OffsetAndMetadata imported = findOffset(importedOffsets, groupId, partition);
+                    if (imported == null
+                            || imported.offset() != offset.offset()
+                            || findOffset(sourceOffsets, groupId, partition) == null) {
                         long sourceOffset = getExport(partition)
                                 .translateOffset(offset.offset(), range -> countRecords(consumer, partition, range));
                         translatedOffsets.put(partition, new OffsetAndMetadata(sourceOffset, offset.metadata()));
@@ -192,6 +206,14 @@ record Reversal(LinkHost host, Link link, ClusterClient source, ClusterClient lo
                 ? ""
                 : "These groups have members in the source, and keep their offsets there: "
                         + String.join(", ", activeGroups);
+    }
+
+    private static @Nullable OffsetAndMetadata findOffset(
+            Map<String, KafkaFuture<Map<TopicPartition, OffsetAndMetadata>>> offsets,
+            String groupId,
+            TopicPartition partition) {
+        return ClusterClient.awaitResult(Objects.requireNonNull(offsets.get(groupId)))
+                .get(partition);
     }
 
     private static long countRecords(Consumer<byte[], byte[]> consumer, TopicPartition partition, OffsetRange range) {

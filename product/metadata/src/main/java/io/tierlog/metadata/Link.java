@@ -20,8 +20,14 @@ public record Link(
         long maxBytesPerSecond,
         boolean ageFromTimestamps,
         List<String> promotedTopics) {
-    /** The client id of a link in its own cluster. Group coordinators accept its commits only for topics that follow a source. */
-    public static final String CLIENT_ID = "tierlog-link";
+    /**
+     * The client id under which a link imports the source's group offsets. Group coordinators accept its commits only for topics that
+     * follow a source, apply only those that differ from its previous ones, and answer its fetches with what it has committed.
+     */
+    public static final String OFFSETS_CLIENT_ID = "tierlog-link-offsets";
+
+    /** The timestamp of a ListOffsets request for the last stable offset, which is answered once the bucket has every committed record. */
+    public static final long STORED_END_TIMESTAMP = -1000;
 
     /** {@code clientSettings} hold credentials, so they appear in no text. */
     public record Source(String clusterId, String bootstrapServers, SortedMap<String, String> clientSettings) {

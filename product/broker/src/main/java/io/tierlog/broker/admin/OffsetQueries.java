@@ -5,6 +5,7 @@ import io.tierlog.broker.partition.ReadablePartition;
 import io.tierlog.broker.partition.ServedPartition;
 import io.tierlog.common.LogPosition;
 import io.tierlog.common.RequestException;
+import io.tierlog.metadata.Link;
 import io.tierlog.metadata.PartitionState;
 import io.tierlog.metadata.RemoteLog;
 import io.tierlog.metadata.rpc.ControllerRequest;
@@ -54,6 +55,16 @@ public final class OffsetQueries {
             // call.
             request.awaitController(new ControllerRequest.ReadBarrier(), answer);
         }
+    }
+
+    /** See {@link Link#STORED_END_TIMESTAMP}. {@code storeWait} completes once the bucket has the records that are committed now. */
+    public static void listStoredOffset(LeaderRequest<ListedOffset> request, CompletableFuture<Void> storeWait) {
+        ServedPartition partition = request.getPartition();
+        ListedOffset answer = new ListedOffset(
+                partition.getRecords().getReadLimitOffset(true),
+                -1,
+                partition.getState().leaderEpoch());
+        request.awaitFuture(storeWait, _ -> request.completeRequest(answer));
     }
 
     /** Answers with the first offset, visible or hidden, at or after {@code timestamp}, or else with {@code latestOffset}. */
@@ -110,7 +121,7 @@ public final class OffsetQueries {
         long earliestOffset = remoteLog.skipGaps(remoteLog.logStartOffset());
         long limitOffset = records.getReadLimitOffset(readCommitted);
 
-        if (timestamp == ListOffsetsRequest.LATEST_TIMESTAMP) {
+        if (timestamp == ListOffsetsRequest.LATEST_TIMESTAMP || timestamp == Link.STORED_END_TIMESTAMP) {
             // Before an undelete, the answer was at least the log start offset.
             long minOffset = Math.min(remoteLog.undeletedEndOffset(), records.getEndOffset());
             request.completeRequest(new ListedOffset(

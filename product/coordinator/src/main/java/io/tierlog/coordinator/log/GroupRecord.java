@@ -4,6 +4,8 @@ import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.tierlog.common.PartitionId;
 import io.tierlog.common.format.AddedField;
+import io.tierlog.common.format.Feature;
+import io.tierlog.common.format.RequiresFeature;
 import io.tierlog.coordinator.participant.FirstWrite;
 import io.tierlog.coordinator.participant.Outcome;
 import io.tierlog.coordinator.participant.ProducerIdentity;
@@ -60,6 +62,10 @@ public sealed interface GroupRecord {
                                     .equals(previous.offsets.get(index).partitionId()));
         }
     }
+
+    /** The offsets that a link has last seen in its source. They are no commit. */
+    @RequiresFeature(Feature.LINKS)
+    record OffsetsImported(String groupId, List<CommittedOffset> offsets) implements GroupChange {}
 
     record OffsetsDeleted(String groupId, List<PartitionId> partitionIds) implements GroupChange {}
 

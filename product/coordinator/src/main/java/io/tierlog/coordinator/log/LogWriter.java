@@ -115,6 +115,7 @@ public final class LogWriter {
     private static int countValues(GroupRecord record) {
         return switch (record) {
             case GroupRecord.OffsetsCommitted commit -> commit.offsets().size();
+            case GroupRecord.OffsetsImported imported -> imported.offsets().size();
             case GroupRecord.OffsetsDeleted deletion -> deletion.partitionIds().size();
             case GroupRecord.ConsumerGroupChanged group ->
                 group.partitionCounts().size();

@@ -1,6 +1,7 @@
 package io.tierlog.coordinator.state;
 
 import io.tierlog.coordinator.participant.ProducerIdentity;
+import io.tierlog.metadata.Link;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -10,4 +11,8 @@ import org.jspecify.annotations.Nullable;
  * @param producer null unless the commit is part of a transaction
  * @param connectionNanos when the sender's connection was accepted, on this broker's monotonic clock
  */
-public record CommitSender(String name, @Nullable ProducerIdentity producer, long connectionNanos) {}
+public record CommitSender(String name, @Nullable ProducerIdentity producer, long connectionNanos) {
+    boolean isLink() {
+        return producer == null && name.equals(Link.OFFSETS_CLIENT_ID);
+    }
+}

@@ -19,6 +19,7 @@ final class Group {
     private final String groupId;
     private final StateBudget budget;
     private final OffsetTable offsets = new OffsetTable();
+    private final OffsetTable importedOffsets = new OffsetTable();
     private Membership membership;
     private long commitTimeMs;
     private boolean loaded;
@@ -59,17 +60,33 @@ final class Group {
         return offsets;
     }
 
+    /** Like {@link #getOffsets}, for those of {@link GroupRecord.OffsetsImported}. */
+    OffsetTable getImportedOffsets() {
+        return importedOffsets;
+    }
+
+    void applyImport(GroupRecord.OffsetsImported record) {
+        changeOffsets(() -> record.offsets().forEach(importedOffsets::putOffset));
+    }
+
     void applyCommit(GroupRecord.OffsetsCommitted record) {
         commitTimeMs = Math.max(commitTimeMs, record.clusterTimeMs());
         changeOffsets(() -> record.offsets().forEach(offsets::putOffset));
     }
 
     void removeOffsets(Collection<PartitionId> partitionIds) {
-        changeOffsets(() -> partitionIds.forEach(offsets::removeOffset));
+        changeOffsets(() -> {
+            partitionIds.forEach(offsets::removeOffset);
+            partitionIds.forEach(importedOffsets::removeOffset);
+        });
     }
 
     void removeTopics(Set<UUID> topicIds) {
         changeOffsets(() -> offsets.removeTopics(topicIds::contains));
+    }
+
+    void removeImportedTopics(Set<UUID> topicIds) {
+        changeOffsets(() -> importedOffsets.removeTopics(topicIds::contains));
     }
 
     boolean isExpired(GroupConfig config, long clusterTimeMs) {
@@ -83,17 +100,25 @@ final class Group {
         membership.writeState();
         List<CommittedOffset> committedOffsets = offsets.listOffsets();
         recordWriter.accept(new GroupRecord.OffsetsCommitted(groupId, commitTimeMs, committedOffsets));
-        return committedOffsets.size() + membership.getMemberCount();
+        List<CommittedOffset> imported = importedOffsets.listOffsets();
+        if (!imported.isEmpty()) {
+            recordWriter.accept(new GroupRecord.OffsetsImported(groupId, imported));
+        }
+        return committedOffsets.size() + imported.size() + membership.getMemberCount();
     }
 
     void close() {
         membership.close();
-        budget.addOffsetBytes(-estimateEmptyBytes(groupId) - offsets.getSizeBytes());
+        budget.addOffsetBytes(-estimateEmptyBytes(groupId) - getOffsetBytes());
     }
 
     private void changeOffsets(Runnable change) {
-        long previousBytes = offsets.getSizeBytes();
+        long previousBytes = getOffsetBytes();
         change.run();
-        budget.addOffsetBytes(offsets.getSizeBytes() - previousBytes);
+        budget.addOffsetBytes(getOffsetBytes() - previousBytes);
+    }
+
+    private long getOffsetBytes() {
+        return offsets.getSizeBytes() + importedOffsets.getSizeBytes();
     }
 }

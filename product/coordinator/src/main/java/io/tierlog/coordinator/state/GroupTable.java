@@ -9,6 +9,7 @@ import io.tierlog.coordinator.membership.GroupConfig;
 import io.tierlog.coordinator.membership.Membership;
 import io.tierlog.coordinator.membership.StateBudget;
 import io.tierlog.metadata.MetadataImage;
+import io.tierlog.metadata.Topic;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -43,6 +44,9 @@ public final class GroupTable implements GroupCheckpointer.Source {
     /** Includes every topic for which a group has an offset. */
     private final Set<UUID> committedTopicIds = new HashSet<>();
 
+    /** Includes every topic for which a group has an imported offset. */
+    private final Set<UUID> importedTopicIds = new HashSet<>();
+
     private final SortedMap<String, Group> groups = new TreeMap<>();
 
     public GroupTable(
@@ -65,6 +69,7 @@ public final class GroupTable implements GroupCheckpointer.Source {
         String groupId = record.groupId();
         switch (record) {
             case GroupRecord.OffsetsCommitted commit -> applyCommit(commit);
+            case GroupRecord.OffsetsImported imported -> applyImport(imported);
             case GroupRecord.OffsetsDeleted deletion -> obtainGroup(groupId).removeOffsets(deletion.partitionIds());
             case GroupRecord.GroupDeleted _ -> discardGroup(groupId);
             case GroupRecord.MemberRemoved removal ->
@@ -89,7 +94,7 @@ public final class GroupTable implements GroupCheckpointer.Source {
 
     /**
      * Only frees memory: a topic id is never reused, so no request sees these offsets. It needs no record, because the next load
-     * removes the same ones.
+     * removes the same ones. Imported offsets end with their link.
      */
     public void removeOffsetsOfDeletedTopics() {
         MetadataImage image = imageSupplier.get();
@@ -100,6 +105,12 @@ public final class GroupTable implements GroupCheckpointer.Source {
         if (!deletedTopicIds.isEmpty()) {
             committedTopicIds.removeAll(deletedTopicIds);
             groups.values().forEach(group -> group.removeTopics(deletedTopicIds));
+        }
+        Set<UUID> unlinkedTopicIds = importedTopicIds.stream()
+                .filter(topicId -> !(image.getTopic(topicId) instanceof Topic topic && topic.link() != null))
+                .collect(Collectors.toSet());
+        if (importedTopicIds.removeAll(unlinkedTopicIds)) {
+            groups.values().forEach(group -> group.removeImportedTopics(unlinkedTopicIds));
         }
     }
 
@@ -134,6 +145,12 @@ public final class GroupTable implements GroupCheckpointer.Source {
         obtainGroup(record.groupId()).applyCommit(record);
         record.offsets()
                 .forEach(offset -> committedTopicIds.add(offset.partitionId().topicId()));
+    }
+
+    void applyImport(GroupRecord.OffsetsImported record) {
+        obtainGroup(record.groupId()).applyImport(record);
+        record.offsets()
+                .forEach(offset -> importedTopicIds.add(offset.partitionId().topicId()));
     }
 
     /** Returns a membership that is not part of this table yet. */

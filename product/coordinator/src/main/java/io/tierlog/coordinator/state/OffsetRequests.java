@@ -22,6 +22,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -85,7 +86,7 @@ public final class OffsetRequests {
     /** Like {@link #commitOffsets} without a producer, and waits for the bucket if one of the topics has {@code remote.ack.enable}. */
     public CompletableFuture<OffsetCommitResponseData> commitDurably(
             OffsetCommitRequestData request, CommitSender sender, StateLog log) {
-        if (uploads.mayBeRetry(request, sender) && changesCommittedOffset(request)) {
+        if (!sender.isLink() && uploads.mayBeRetry(request, sender) && changesCommittedOffset(request)) {
             // librdkafka repeats a commit behind later ones. An intended rewind succeeds when a retry is no longer
             // possible.
             throw new RequestException(
@@ -195,7 +196,7 @@ public final class OffsetRequests {
                     error = topic == null && usesTopicId(requestTopic.topicId())
                             ? Errors.UNKNOWN_TOPIC_ID
                             : Errors.UNKNOWN_TOPIC_OR_PARTITION;
-                } else if (!topic.followsSource() && sender.name().equals(Link.CLIENT_ID)) {
+                } else if (!topic.followsSource() && sender.isLink()) {
                     // A delayed copy of the source's offsets must not replace a commit from after the promotion.
                     error = Errors.POLICY_VIOLATION;
                 } else if (metadata.length() > config.maxOffsetMetadataLength()) {
@@ -223,23 +224,74 @@ public final class OffsetRequests {
         }
         if (!offsets.isEmpty() && producer != null) {
             validateTransactionalMember(request, offsets);
-            checkCapacity(request, offsets);
+            checkCapacity(request, offsets, 0);
             connections.admitCommit(table.findGroup(request.groupId()), request, sender, offsets);
             stagedOffsets.stageOffsets(request.groupId(), producer, offsets);
+        } else if (!offsets.isEmpty() && sender.isLink()) {
+            importOffsets(request, sender, offsets);
         } else if (!offsets.isEmpty()) {
             validateMember(request, offsets);
-            checkCapacity(request, offsets);
+            checkCapacity(request, offsets, 0);
             connections.admitCommit(table.findGroup(request.groupId()), request, sender, offsets);
-            var record = new GroupRecord.OffsetsCommitted(request.groupId(), timeSupplier.getAsLong(), offsets);
-            stagedOffsets.cancelOffsets(request.groupId(), offsets.stream().map(CommittedOffset::partitionId));
-            table.applyCommit(record);
-            recordWriter.accept(record);
+            storeCommit(request.groupId(), offsets);
         }
         return response;
     }
 
+    /** Commits those offsets of a link's source that have changed there since the last import, so that a change here stays. */
+    private void importOffsets(OffsetCommitRequestData request, CommitSender sender, List<CommittedOffset> offsets) {
+        Group group = table.findGroup(request.groupId());
+        OffsetTable imported = group == null ? new OffsetTable() : group.getImportedOffsets();
+        OffsetTable current = group == null ? new OffsetTable() : group.getOffsets();
+        List<CommittedOffset> changes = offsets.stream()
+                .filter(offset -> !offset.equals(imported.findOffset(offset.partitionId())))
+                .toList();
+        if (changes.isEmpty()) {
+            return;
+        }
+        List<CommittedOffset> commits = changes.stream()
+                .filter(offset -> {
+                    CommittedOffset own = current.findOffset(offset.partitionId());
+                    // Before the first import, a higher offset is that of a consumer which has moved already.
+                    return own == null
+                            || (imported.findOffset(offset.partitionId()) == null
+                                    ? offset.offset() > own.offset()
+                                    : offset.offset() != own.offset()
+                                            || !offset.metadata().equals(own.metadata()));
+                })
+                .toList();
+        if (!commits.isEmpty()) {
+            validateMember(request, commits);
+        }
+        checkCapacity(request, commits, imported.estimateGrowthBytes(changes));
+        connections.admitCommit(group, request, sender, changes);
+        if (!commits.isEmpty()) {
+            storeCommit(request.groupId(), commits);
+        }
+        var record = new GroupRecord.OffsetsImported(request.groupId(), changes);
+        table.applyImport(record);
+        recordWriter.accept(record);
+    }
+
+    private void storeCommit(String groupId, List<CommittedOffset> offsets) {
+        var record = new GroupRecord.OffsetsCommitted(groupId, timeSupplier.getAsLong(), offsets);
+        stagedOffsets.cancelOffsets(groupId, offsets.stream().map(CommittedOffset::partitionId));
+        table.applyCommit(record);
+        recordWriter.accept(record);
+    }
+
     /** With {@code requireStable}, a partition for which an open transaction has an offset gets a retriable error. */
     public OffsetFetchResponseGroup fetchOffsets(OffsetFetchRequestGroup request, boolean requireStable) {
+        return fetchOffsets(request, requireStable, Group::getOffsets);
+    }
+
+    /** See {@link Link#OFFSETS_CLIENT_ID}. */
+    public OffsetFetchResponseGroup fetchImportedOffsets(OffsetFetchRequestGroup request) {
+        return fetchOffsets(request, false, Group::getImportedOffsets);
+    }
+
+    private OffsetFetchResponseGroup fetchOffsets(
+            OffsetFetchRequestGroup request, boolean requireStable, Function<Group, OffsetTable> tableSelector) {
         MetadataImage image = imageSupplier.get();
         Group group = table.findGroup(request.groupId());
         if (request.memberId() != null
@@ -247,6 +299,7 @@ public final class OffsetRequests {
                 && table.findMembership(request.groupId()) instanceof ConsumerGroup members) {
             members.validateOffsetFetch(request.memberId(), request.memberEpoch());
         }
+
         OffsetFetchResponseGroup response = new OffsetFetchResponseGroup().setGroupId(request.groupId());
         Map<String, List<Topic>> deletedTopicsByName = null;
         for (OffsetFetchRequestTopics requestTopic : request.topics() != null
@@ -272,7 +325,7 @@ public final class OffsetRequests {
             for (int index : requestTopic.partitionIndexes()) {
                 CommittedOffset offset = group == null || topic == null
                         ? null
-                        : group.getOffsets().findOffset(new PartitionId(topic.topicId(), index));
+                        : tableSelector.apply(group).findOffset(new PartitionId(topic.topicId(), index));
                 var partition = new OffsetFetchResponsePartitions()
                         .setPartitionIndex(index)
                         .setCommittedOffset(OffsetFetchResponse.INVALID_OFFSET);
@@ -383,13 +436,15 @@ public final class OffsetRequests {
         }
     }
 
-    private void checkCapacity(OffsetCommitRequestData request, List<CommittedOffset> offsets) {
+    private void checkCapacity(
+            OffsetCommitRequestData request, List<CommittedOffset> offsets, long importedGrowthBytes) {
         Group group = table.findGroup(request.groupId());
         OffsetTable current = group == null ? new OffsetTable() : group.getOffsets();
         budget.checkCapacity(
                 request.groupId(),
                 current.isEmpty() ? StateBudget.Growth.FIRST_OFFSETS : StateBudget.Growth.FURTHER_OFFSETS,
                 current.estimateGrowthBytes(offsets)
+                        + importedGrowthBytes
                         + (group == null ? Group.estimateEmptyBytes(request.groupId()) : 0),
                 Errors.INVALID_COMMIT_OFFSET_SIZE);
     }

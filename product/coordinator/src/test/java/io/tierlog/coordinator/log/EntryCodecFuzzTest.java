@@ -56,6 +56,7 @@ class EntryCodecFuzzTest {
             new GroupRecord.CheckpointCompleted(9),
             new GroupRecord.OffsetsCommitted(
                     "group", 5, List.of(new GroupRecord.CommittedOffset(PARTITION, 7, 1, "metadata"))),
+            new GroupRecord.OffsetsImported("group", List.of(new GroupRecord.CommittedOffset(PARTITION, 7, -1, ""))),
             new GroupRecord.OffsetsDeleted("group", List.of(PARTITION)),
             new GroupRecord.GroupDeleted("group"),
             new GroupRecord.MemberRemoved("group", "member"),

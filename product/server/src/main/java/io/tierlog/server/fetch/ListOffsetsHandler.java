@@ -4,6 +4,7 @@ import io.tierlog.broker.admin.ListedOffset;
 import io.tierlog.broker.fetch.ReadService;
 import io.tierlog.common.LogPosition;
 import io.tierlog.common.RequestException;
+import io.tierlog.metadata.Link;
 import io.tierlog.metadata.MetadataImage;
 import io.tierlog.metadata.access.Permissions;
 import io.tierlog.server.api.ApiHandler;
@@ -93,6 +94,7 @@ public final class ListOffsetsHandler implements ApiHandler<ListOffsetsRequest> 
             MetadataImage image, ListOffsetsRequest request, String topicName, ListOffsetsPartition partition) {
         long timestamp = partition.timestamp();
         if (timestamp < 0
+                && timestamp != Link.STORED_END_TIMESTAMP
                 && (timestamp < -FIRST_VERSIONS_OF_CONSTANTS.size()
                         || request.version() < FIRST_VERSIONS_OF_CONSTANTS.get((int) (-1 - timestamp)))) {
             throw new RequestException(

@@ -8,6 +8,7 @@ import io.tierlog.coordinator.participant.ProducerIdentity;
 import io.tierlog.coordinator.participant.TransactionalWrite;
 import io.tierlog.coordinator.state.CommitSender;
 import io.tierlog.coordinator.state.OffsetRequests;
+import io.tierlog.metadata.Link;
 import io.tierlog.metadata.MetadataImage;
 import io.tierlog.metadata.Topic;
 import io.tierlog.server.api.Failures;
@@ -137,8 +138,12 @@ public final class OffsetHandlers {
                                         Errors.INVALID_REQUEST,
                                         "The response has more than %d offsets".formatted(MAX_FETCHED_OFFSET_COUNT));
                             }
-                            return access.accessGroup(context, group.groupId(), AclOperation.DESCRIBE)
-                                    .fetchOffsets(group, request.requireStable())
+                            GroupCoordinator coordinator =
+                                    access.accessGroup(context, group.groupId(), AclOperation.DESCRIBE);
+                            return (Link.OFFSETS_CLIENT_ID.equals(
+                                                    context.header().clientId())
+                                            ? coordinator.fetchImportedOffsets(group)
+                                            : coordinator.fetchOffsets(group, request.requireStable()))
                                     .thenApplyAsync(
                                             result -> {
                                                 result.topics()

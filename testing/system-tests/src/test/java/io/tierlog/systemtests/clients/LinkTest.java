@@ -277,13 +277,7 @@ class LinkTest {
                         CLUSTER.getDirectory().getPath().toString())
                 .requireSuccess();
         CLUSTER.startNodes();
-        Conditions.waitUntil(
-                "the partitions are recovered",
-                () -> CLUSTER.runCommand("partition", "recover", "--all", "--accept-data-loss")
-                                        .exitCode()
-                                == 0
-                        && !tierlog.describePartition(intact).readOnly()
-                        && tierlog.describePartition(intact).leaderId() >= 0);
+        recoverPartitions(intact);
 
         waitForEqualRecords(intact);
         assertThat(waitForStop("loss", replaced)).contains("another record at offset=19");
@@ -292,8 +286,94 @@ class LinkTest {
         assertThat(tierlog.produceValues(intact, List.of("own"))).containsExactly(60L);
     }
 
-    private static CommandResult createLink(String name, String password) throws Exception {
+    @Test
+    @Order(4)
+    void copiesOnlyChangedGroupOffsetsInBothDirections() throws Exception {
+        TopicPartition orders = new TopicPartition("groups-orders", 0);
+        List<String> groupIds = List.of("reset-here", "reset-there", "advanced-there", "deleted-there");
+        createSourceTopic(orders, List.of(1), Map.of());
+        kafka.produceValues(orders, createValues("first", 20));
+        for (String groupId : groupIds) {
+            commitOffset(kafka, groupId, orders, 15);
+        }
+        createLink("groups", SourceKafka.PASSWORD).requireSuccess();
+        for (String groupId : groupIds) {
+            Conditions.waitUntil(groupId + " is copied", () -> fetchOffset(tierlog, groupId, orders) == 15);
+        }
+
+        commitOffset(tierlog, "reset-here", orders, 3);
+        commitOffset(kafka, "reset-there", orders, 4);
+        createLink("groups", SourceKafka.PASSWORD, "--replace", "--max-bytes-per-second=1000000")
+                .requireSuccess();
+        completeCutover("promote", "groups");
+        assertThat(fetchOffset(tierlog, "reset-here", orders)).isEqualTo(3);
+        assertThat(fetchOffset(tierlog, "reset-there", orders)).isEqualTo(4);
+
+        commitOffset(kafka, "advanced-there", orders, 20);
+        kafka.getAdmin().deleteConsumerGroups(List.of("deleted-there")).all().get();
+        completeCutover("reverse", "groups");
+        assertThat(fetchOffset(kafka, "advanced-there", orders)).isEqualTo(20);
+        assertThat(fetchOffset(kafka, "deleted-there", orders)).isEqualTo(15);
+        assertThat(fetchOffset(kafka, "reset-here", orders)).isEqualTo(3);
+    }
+
+    @Test
+    @Order(5)
+    void copiesBackEveryRecordAfterTheLossOfLocallyAcknowledgedOnes() throws Exception {
+        TopicPartition orders = new TopicPartition("local-orders", 0);
+        createSourceTopic(orders, List.of(1), Map.of());
+        createLink("local", SourceKafka.PASSWORD).requireSuccess();
+        completeCutover("promote", "local");
+        setTopicSetting(tierlog, orders, "remote.ack.enable", "false");
+        tierlog.produceValues(orders, createValues("stored", 3));
+        try (var openProducer = createTransactionalProducer(tierlog)) {
+            openProducer.beginTransaction();
+            openProducer.send(new ProducerRecord<>(orders.topic(), "open")).get();
+            Conditions.waitUntil(
+                    "the reversal has started",
+                    () -> runLink("reverse", "local", "--timeout-seconds=1")
+                            .requireExitCode(1)
+                            .stderr()
+                            .contains("open transaction"));
+            openProducer.abortTransaction();
+        }
+        tierlog.produceValues(orders, List.of("after-abort"));
+        Conditions.waitUntil(
+                "the source has the stored records", () -> kafka.getOffset(orders, OffsetSpec.latest()) == 4);
+
+        CLUSTER.refuseTailObjects();
+        tierlog.produceValues(orders, createValues("lost", 5));
+        Conditions.waitUntil(
+                "the link has copied the records, or has failed to",
+                () -> kafka.getOffset(orders, OffsetSpec.latest()) > 4
+                        || runLink("status", "local").stdout().contains("have not confirmed"));
+        CLUSTER.eraseNodes(CLUSTER.listNodes(NodeName.Kind.BROKER));
+        CLUSTER.getStoreFaults().setRules();
+        CLUSTER.startNodes();
+        recoverPartitions(orders);
+        tierlog.produceValues(orders, createValues("later", 8));
+        completeCutover("reverse", "local");
+
+        assertThat(kafka.readValues(orders))
+                .containsSequence(createValues("later", 8))
+                .isEqualTo(readRecords(tierlog, orders, "read_committed").stream()
+                        .map(ConsumerRecord::value)
+                        .toList());
+    }
+
+    private static void recoverPartitions(TopicPartition partition) throws Exception {
+        Conditions.waitUntil(
+                "the partitions are recovered",
+                () -> CLUSTER.runCommand("partition", "recover", "--all", "--accept-data-loss")
+                                        .exitCode()
+                                == 0
+                        && !tierlog.describePartition(partition).readOnly()
+                        && tierlog.describePartition(partition).leaderId() >= 0);
+    }
+
+    private static CommandResult createLink(String name, String password, String... furtherOptions) throws Exception {
         List<String> options = new ArrayList<>(source.createLinkOptions(password));
+        options.addAll(List.of(furtherOptions));
         options.add("--topics=%s-.*".formatted(name));
         return runLink("create", name, options.toArray(String[]::new));
     }
@@ -354,11 +434,15 @@ class LinkTest {
             });
         }
         // A later pass in Kafka would make the logs differ.
-        kafka.getAdmin()
+        setTopicSetting(kafka, partition, "cleanup.policy", "delete");
+    }
+
+    private static void setTopicSetting(TestClients clients, TopicPartition partition, String name, String value)
+            throws Exception {
+        clients.getAdmin()
                 .incrementalAlterConfigs(Map.of(
                         new ConfigResource(ConfigResource.Type.TOPIC, partition.topic()),
-                        List.of(new AlterConfigOp(
-                                new ConfigEntry("cleanup.policy", "delete"), AlterConfigOp.OpType.SET))))
+                        List.of(new AlterConfigOp(new ConfigEntry(name, value), AlterConfigOp.OpType.SET))))
                 .all()
                 .get();
     }
