@@ -14,5 +14,10 @@
       <groupId>io.tierlog</groupId>
       <artifactId>tierlog-broker</artifactId>
     </dependency>
+    <dependency>
+      <groupId>io.tierlog</groupId>
+      <artifactId>tierlog-simulated-io</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

@@ -18,6 +18,8 @@ import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.MemoryRecordsBuilder;
 import org.apache.kafka.common.record.internal.Record;
 import org.apache.kafka.common.record.internal.RecordBatch;
+import org.apache.kafka.common.utils.internals.BufferSupplier;
+import org.apache.kafka.common.utils.internals.CloseableIterator;
 
 /**
  * Turns the batches of one fetch into ones that continue a local log without a hole. Records keep their bytes. Producer ids move to
@@ -26,6 +28,8 @@ import org.apache.kafka.common.record.internal.RecordBatch;
 final class BatchConverter {
     /** The size from which a buffer takes no further batch. A shard appends one buffer in one task. */
     private static final int BUFFER_BYTES = 256 << 10;
+
+    private static final int MAX_RECORD_BYTES = 64 << 20;
 
     private final List<ByteBuf> buffers = new ArrayList<>();
     private long endOffset;
@@ -39,7 +43,7 @@ final class BatchConverter {
     /**
      * Returns unpooled buffers of consecutive batches from {@code startOffset} on.
      *
-     * @throws KafkaException if a batch is corrupt or too large
+     * @throws RuntimeException if a batch is invalid or too large
      */
     static List<ByteBuf> convertBatches(MemoryRecords records, long startOffset, long highWatermark) {
         BatchConverter converter = new BatchConverter(startOffset, records.sizeInBytes());
@@ -49,6 +53,7 @@ final class BatchConverter {
             // No checksum covers a base offset, and a wrong one would become a gap.
             if (batch.lastOffset() >= highWatermark
                     || batch.lastOffset() < batch.baseOffset()
+                    || (batch.isControlBatch() && batch.lastOffset() != batch.baseOffset())
                     || batch.baseOffset() - startOffset > PartitionState.OFFSET_CEILING_DISTANCE) {
                 throw new CorruptRecordException(
                         "The source has a batch with the offsets %d to %d, and highWatermark=%d"
@@ -57,6 +62,11 @@ final class BatchConverter {
             converter.addBatch(batch, bytes.readSlice(batch.sizeInBytes()));
         }
         return converter.buffers;
+    }
+
+    /** The plain iterator of {@code batch} would allocate whatever a compressed batch declares as a size or a count. */
+    static CloseableIterator<Record> openRecords(RecordBatch batch) {
+        return batch.streamingIterator(BufferSupplier.NO_CACHING, MAX_RECORD_BYTES);
     }
 
     private void addBatch(RecordBatch batch, ByteBuf bytes) {
@@ -75,26 +85,29 @@ final class BatchConverter {
     /** Copies the records from the end offset on into the current format. */
     private void rebuildBatch(RecordBatch batch) {
         MemoryRecordsBuilder builder = null;
-        for (Record record : batch) {
-            if (record.offset() >= endOffset) {
-                if (builder == null) {
-                    TimestampType type = batch.timestampType() == TimestampType.LOG_APPEND_TIME
-                            ? TimestampType.LOG_APPEND_TIME
-                            : TimestampType.CREATE_TIME;
-                    builder = MemoryRecords.builder(
-                            ByteBuffer.allocate(batch.sizeInBytes()),
-                            RecordBatch.MAGIC_VALUE_V2,
-                            Compression.of(batch.compressionType()).build(),
-                            type,
-                            record.offset(),
-                            batch.maxTimestamp(),
-                            batch.producerId(),
-                            (short) Math.max(0, batch.producerEpoch()),
-                            0,
-                            batch.isTransactional(),
-                            RecordBatch.NO_PARTITION_LEADER_EPOCH);
+        try (var records = openRecords(batch)) {
+            while (records.hasNext()) {
+                Record record = records.next();
+                if (record.offset() >= endOffset) {
+                    if (builder == null) {
+                        TimestampType type = batch.timestampType() == TimestampType.LOG_APPEND_TIME
+                                ? TimestampType.LOG_APPEND_TIME
+                                : TimestampType.CREATE_TIME;
+                        builder = MemoryRecords.builder(
+                                ByteBuffer.allocate(batch.sizeInBytes()),
+                                RecordBatch.MAGIC_VALUE_V2,
+                                Compression.of(batch.compressionType()).build(),
+                                type,
+                                record.offset(),
+                                batch.maxTimestamp(),
+                                batch.producerId(),
+                                (short) Math.max(0, batch.producerEpoch()),
+                                0,
+                                batch.isTransactional(),
+                                RecordBatch.NO_PARTITION_LEADER_EPOCH);
+                    }
+                    builder.appendWithOffset(record.offset(), record);
                 }
-                builder.appendWithOffset(record.offset(), record);
             }
         }
         if (builder != null) {
@@ -109,8 +122,10 @@ final class BatchConverter {
         }
         int sequence = RecordBatch.NO_SEQUENCE;
         if (batch.isControlBatch()) {
-            ControlRecordType type =
-                    ControlRecordType.parse(batch.iterator().next().key());
+            ControlRecordType type;
+            try (var records = openRecords(batch)) {
+                type = ControlRecordType.parse(records.next().key());
+            }
             if (type != ControlRecordType.COMMIT && type != ControlRecordType.ABORT) {
                 return;
             }

@@ -19,7 +19,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.message.FetchResponseData;
@@ -190,7 +189,8 @@ final class PartitionImport {
                 applyRecords(records, firstBatch);
             }
             return firstBatch != null;
-        } catch (KafkaException e) {
+        } catch (RuntimeException e) {
+            // Kafka's classes report invalid batches with various exceptions, which must stop no other partition.
             restartCopy("Cannot copy from offset=%d: %s".formatted(endOffset, ClusterClient.describeFailure(e)));
             return false;
         }
@@ -219,10 +219,13 @@ final class PartitionImport {
 
     private static OptionalLong hashRecord(RecordBatch batch, long offset) {
         batch.ensureValid();
-        for (Record record : batch) {
-            if (record.offset() == offset) {
-                return OptionalLong.of(31 * record.timestamp()
-                        + Objects.hash(record.key(), record.value(), Arrays.hashCode(record.headers())));
+        try (var records = BatchConverter.openRecords(batch)) {
+            while (records.hasNext()) {
+                Record record = records.next();
+                if (record.offset() == offset) {
+                    return OptionalLong.of(31 * record.timestamp()
+                            + Objects.hash(record.key(), record.value(), Arrays.hashCode(record.headers())));
+                }
             }
         }
         return OptionalLong.empty();

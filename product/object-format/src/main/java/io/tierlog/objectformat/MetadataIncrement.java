@@ -42,7 +42,13 @@ public record MetadataIncrement(IncrementId id, List<Entry> entries) {
                 throw new CorruptDataException("%s has an entry with baseIndex=%d, which does not continue index=%d"
                         .formatted(id, entry.baseIndex(), current.position().index()));
             }
-            current = current.applyEntry(entry.position(), entry.records());
+            try {
+                current = current.applyEntry(entry.position(), entry.records());
+            } catch (RuntimeException e) {
+                // The records can be well formed, but inconsistent with the image.
+                throw new CorruptDataException("Cannot apply the entry at index=%d of %s: %s"
+                        .formatted(entry.position().index(), id.formatKeys(), e));
+            }
         }
         return current;
     }

@@ -45,6 +45,12 @@ public final class Mutations {
         return bytes;
     }
 
+    /** Returns an envelope with the magic and the version of {@code envelope}. */
+    public static byte[] replacePayload(byte[] envelope, byte[] payload) {
+        ByteBuffer header = ByteBuffer.wrap(envelope);
+        return new BlobFormat("Mutation", header.getInt(), header.getInt()).encode(payload);
+    }
+
     /** Mutates the payload of the {@link BlobFormat} envelope that fills {@code input} from {@code blobIndex}, and corrects its checksum. */
     public static byte[] mutateBlob(byte[] input, int blobIndex, RandomGenerator random) {
         ByteBuffer header = ByteBuffer.wrap(input).position(blobIndex);

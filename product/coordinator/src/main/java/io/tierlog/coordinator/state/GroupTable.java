@@ -13,6 +13,7 @@ import io.tierlog.metadata.Topic;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -107,7 +108,9 @@ public final class GroupTable implements GroupCheckpointer.Source {
             groups.values().forEach(group -> group.removeTopics(deletedTopicIds));
         }
         Set<UUID> unlinkedTopicIds = importedTopicIds.stream()
-                .filter(topicId -> !(image.getTopic(topicId) instanceof Topic topic && topic.link() != null))
+                .filter(topicId -> Optional.ofNullable(image.getTopic(topicId))
+                        .map(Topic::link)
+                        .isEmpty())
                 .collect(Collectors.toSet());
         if (importedTopicIds.removeAll(unlinkedTopicIds)) {
             groups.values().forEach(group -> group.removeImportedTopics(unlinkedTopicIds));
