@@ -60,13 +60,13 @@ Seals and write checks are probably delayed by each such PUT, since only tail ob
 
 ## Review of the changed checks
 
-A reviewer (a model) who wrote none of them read every change to an existing test since commit 3682b88a. No check of data loss is weaker, but these are, and remain to be tightened:
+A reviewer (a model) who wrote none of them read every change to an existing test since commit 3682b88a. No check of data loss is weaker, but these six were. None of the tightened checks has found a bug.
 
-| Check | What it could hide |
-|---|---|
-| `ErrorCheck` accepts the Java consumer's position race with any group protocol, and without a leader change | The same exception, caused by a broker |
-| `DeletionCheck`, `RetentionCheck` and `InvariantChecker` take a partition's first offset from the product | A first offset that is wrongly raised above held records |
-| `KnownIssueFixture` repeats a change of settings up to ten times | A change that healthy brokers drop |
-| `BucketJobsTest` ignores the loader's list of damaged objects | A damaged metadata object that has a second copy |
-| `BucketMetadataTest` requires one loadable image instead of two verified snapshots | A change that counts as published with one copy |
-| `LongTailReplayTest` has no case for indexes that exceed the memory | Unbounded memory in a replay |
+| Check | It could hide | Now |
+|---|---|---|
+| `ErrorCheck` accepted the Java consumer's position race with any group protocol, and without a leader change | The same exception, caused by a broker | Only with `group.protocol=consumer`, within 15 s of a change that the epochs of the read records show |
+| `DeletionCheck`, `RetentionCheck` and `InvariantChecker` took a partition's first offset from the product | A first offset that is wrongly raised above held records | `FirstOffsetCheck` requires 0 under a new name, and no later change except to 0 and back after a restore. `PlantedFaultTest` raises one |
+| `KnownIssueFixture` repeated a change of settings up to ten times | A change that healthy brokers drop | One request, through an active broker |
+| `BucketJobsTest` ignored the loader's list of damaged objects | A damaged metadata object that has a second copy | The list must be empty |
+| `BucketMetadataTest` required one loadable image instead of two verified snapshots | A change that counts as published with one copy | The controllers stop at the confirmation, and the change must load without any one object |
+| `LongTailReplayTest` had no case for indexes that exceed the memory | Unbounded memory in a replay | While the first GET of a stream is held, the downloads must fit the memory, which the stream exceeds |

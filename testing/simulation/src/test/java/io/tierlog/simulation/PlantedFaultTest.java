@@ -57,6 +57,15 @@ class PlantedFaultTest {
     }
 
     @Test
+    void catchesAFirstOffsetThatRisesAboveRecords() {
+        MetadataImage image = cluster.getImage();
+        MetadataImage raised = image.applyEntry(
+                image.position(), List.of(new MetadataRecord.FirstOffsetRestored(partitionId, endOffset)));
+        assertThatThrownBy(() -> checker.getDeletionCheck().checkImage(raised))
+                .hasMessageContaining("firstOffset=%d instead of 0", endOffset);
+    }
+
+    @Test
     void catchesAGapOverTheRecordsOfOneSurvivingDisk() {
         survivalCheck.destroyDisks(() -> eraseDisks(cluster.getBrokers().subList(0, 2)));
         assertThatThrownBy(() -> checkGap(endOffset - 1, 1 << 24))

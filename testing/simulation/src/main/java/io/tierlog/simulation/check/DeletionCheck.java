@@ -36,6 +36,8 @@ public final class DeletionCheck {
     /** For each topic, the last cluster time at which each of its settings was in force. */
     private final Map<UUID, Map<TopicConfig, Long>> configEndTimes = new HashMap<>();
 
+    private final FirstOffsetCheck firstOffsetCheck = new FirstOffsetCheck();
+
     private MetadataImage previousImage = MetadataImage.EMPTY;
 
     public DeletionCheck(SimulatedCluster cluster, ExpiryPredicate expiry) {
@@ -54,6 +56,7 @@ public final class DeletionCheck {
 
     /** Checks the step from the image of the previous call to {@code image}. */
     public void checkImage(MetadataImage image) {
+        firstOffsetCheck.checkImage(image);
         confirmedHolds.forEach((hold, topicId) -> {
             Topic topic = image.getTopic(topicId);
             if (topic == null || !topic.holds().contains(hold)) {

@@ -118,7 +118,10 @@ public final class SimulatedCluster {
 
     /** Sends {@code request} through a random broker, as an administrator's client does. */
     public <R> CompletableFuture<R> sendToController(ControllerRequest<R> request) {
-        SimulatedBroker gateway = chooseElement(brokers);
+        return sendToController(chooseElement(brokers), request);
+    }
+
+    public <R> CompletableFuture<R> sendToController(SimulatedBroker gateway, ControllerRequest<R> request) {
         Broker broker = gateway.findReadyBroker();
         return connectToBroker(gateway.getBrokerId())
                 .callBroker(

@@ -8,7 +8,6 @@ import io.tierlog.common.PartitionId;
 import io.tierlog.controller.Controller;
 import io.tierlog.controller.bucket.BucketMonitor;
 import io.tierlog.controller.bucket.MetadataBucket;
-import io.tierlog.metadata.MetadataImage;
 import io.tierlog.metadata.Partition;
 import io.tierlog.metadata.RemoteSegment;
 import io.tierlog.metadata.decision.Restoration;
@@ -29,7 +28,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -214,7 +212,8 @@ class BucketJobsTest {
         for (int index = 0; index < 8; index++) {
             cluster.createPartition("topic-" + index);
             simulation.runFor(Duration.ofMillis(500));
-            assertThat(loadBucketImage().getTopic("topic-" + index)).isNotNull();
+            assertThat(cluster.loadIntactBucketImage().getTopic("topic-" + index))
+                    .isNotNull();
         }
         for (int index = 0; index < 30; index++) {
             cluster.createPartition("later-" + index);
@@ -268,7 +267,7 @@ class BucketJobsTest {
         simulation.runFor(Duration.ofSeconds(1));
         store.releaseCalls();
         simulation.runFor(Duration.ofSeconds(1));
-        assertThat(loadBucketImage().getTopic("second")).isNotNull();
+        assertThat(cluster.loadIntactBucketImage().getTopic("second")).isNotNull();
     }
 
     @Test
@@ -279,7 +278,7 @@ class BucketJobsTest {
         cluster.controllerNodes.forEach(cluster::startController);
         simulation.runUntil(
                 () -> cluster.controllers.values().stream().anyMatch(controller -> controller.getHaltReason() != null));
-        assertThat(loadBucketImage().getTopic("events")).isNotNull();
+        assertThat(cluster.loadIntactBucketImage().getTopic("events")).isNotNull();
     }
 
     @Test
@@ -291,7 +290,7 @@ class BucketJobsTest {
                         broker.node.allowFatalErrors(error -> error.getMessage().contains("generation=1")));
         int generation = simulation.await(metadataBucket.claimGeneration(clusterId));
         cluster.replaceQuorum(Controller.encodeInitialSnapshot(
-                Restoration.createFirstImage(loadBucketImage(), generation, Map.of())));
+                Restoration.createFirstImage(cluster.loadIntactBucketImage(), generation, Map.of())));
         simulation.runUntil(() -> cluster.brokers.values().stream()
                 .allMatch(broker -> broker.node.getFatalErrors().size() == 1));
         cluster.brokers.values().forEach(broker -> broker.node.crash());
@@ -316,12 +315,11 @@ class BucketJobsTest {
         assertThat(getPartition().state().hasWritableLeader()).isFalse();
         store.setOutage(false);
         simulation.runUntil(() -> getPartition().state().hasWritableLeader());
-        assertThat(loadBucketImage().getPartition(partitionId).remoteLog().gaps())
+        assertThat(cluster.loadIntactBucketImage()
+                        .getPartition(partitionId)
+                        .remoteLog()
+                        .gaps())
                 .containsExactly(gap);
-    }
-
-    private MetadataImage loadBucketImage() {
-        return cluster.loadBucketImage(new TreeMap<>());
     }
 
     private Partition getPartition() {

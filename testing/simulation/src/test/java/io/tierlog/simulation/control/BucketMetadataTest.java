@@ -19,7 +19,6 @@ import io.tierlog.simulatedio.StoreFault;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
-import java.util.TreeMap;
 import java.util.UUID;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.BeforeEach;
@@ -54,7 +53,15 @@ class BucketMetadataTest {
         store.clearFaults();
         waitForBucketProblem(problem -> problem.isEmpty());
         cluster.sendRequest(new ControllerRequest.ConfirmSnapshot());
-        assertThat(cluster.loadBucketImage(new TreeMap<>()).getTopic("later")).isNotNull();
+        cluster.controllerNodes.forEach(SimulatedNode::crash);
+        for (String key : List.copyOf(bucket.getKeys())) {
+            byte[] content = bucket.findObject(key);
+            bucket.removeObject(key);
+            assertThat(cluster.loadIntactBucketImage().getTopic("later"))
+                    .as("without %s", key)
+                    .isNotNull();
+            bucket.putObject(key, content);
+        }
     }
 
     @Test

@@ -168,6 +168,13 @@ final class ControlPlane {
     }
 
     /** Returns the image that a restore would load, and adds the damaged objects to {@code damageByKey}. */
+    MetadataImage loadIntactBucketImage() {
+        Map<String, String> damageByKey = new TreeMap<>();
+        MetadataImage image = loadBucketImage(damageByKey);
+        assertThat(damageByKey).isEmpty();
+        return image;
+    }
+
     MetadataImage loadBucketImage(Map<String, String> damageByKey) {
         try {
             return MetadataLoader.loadImage(

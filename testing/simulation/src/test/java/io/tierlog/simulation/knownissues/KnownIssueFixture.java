@@ -19,6 +19,7 @@ import io.tierlog.simulatedio.Simulation;
 import io.tierlog.simulatedio.StoreCall;
 import io.tierlog.simulatedio.StoreFault;
 import io.tierlog.simulation.cluster.ClientConnection;
+import io.tierlog.simulation.cluster.SimulatedBroker;
 import io.tierlog.simulation.cluster.SimulatedCluster;
 import java.time.Duration;
 import java.util.List;
@@ -112,20 +113,15 @@ abstract class KnownIssueFixture {
 
     /** Returns when the metadata log has the change, whose acknowledgement may wait for the store. */
     void changeSettings(PartitionId partitionId, Map<String, String> settings) {
-        // The request goes through a random broker, which may be stopped.
-        for (int attempt = 0; attempt < 10; attempt++) {
-            cluster.sendToController(new ControllerRequest.AlterTopicSettings(
-                    partitionId.topicId(), new TreeMap<>(settings), List.of(), false, false));
-            runForSeconds(2);
-            if (cluster.getImage()
-                    .getTopic(partitionId.topicId())
-                    .config()
-                    .explicitSettings()
-                    .entrySet()
-                    .containsAll(settings.entrySet())) {
-                break;
-            }
-        }
+        SimulatedBroker gateway = cluster.chooseElement(cluster.getBrokers().stream()
+                .filter(broker ->
+                        broker.findReadyBroker() != null && cluster.getImage().isBrokerActive(broker.getBrokerId()))
+                .toList());
+        cluster.sendToController(
+                gateway,
+                new ControllerRequest.AlterTopicSettings(
+                        partitionId.topicId(), new TreeMap<>(settings), List.of(), false, false));
+        runForSeconds(2);
         assertThat(cluster.getImage().getTopic(partitionId.topicId()).config().explicitSettings())
                 .containsAllEntriesOf(settings);
     }

@@ -12,8 +12,11 @@ import io.tierlog.objectformat.TailSection;
 import io.tierlog.simulatedio.StoreCall;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedSet;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.stream.Collectors;
@@ -24,6 +27,10 @@ import org.junit.jupiter.api.Test;
 /** Each of three brokers leads ten partitions, whose records share its tail objects. Then every disk is lost. */
 class LongTailReplayTest extends KnownIssueFixture {
     private static final int PARTITION_COUNT = 30;
+
+    /** The {@code indexCacheBytes} of a simulated broker. */
+    private static final int REPLAY_MEMORY_BYTES = 8 << 10;
+
     private static final List<String> VALUES =
             IntStream.range(0, 20).mapToObj(Integer::toString).toList();
 
@@ -75,6 +82,39 @@ class LongTailReplayTest extends KnownIssueFixture {
         assertThat(reads.stream().collect(Collectors.groupingBy(StoreCall::key)).values())
                 .hasSizeGreaterThanOrEqualTo(FIRST_BROKERS.size() * VALUES.size())
                 .allSatisfy(objectReads -> assertThat(objectReads).hasSizeLessThanOrEqualTo(3));
+    }
+
+    @Test
+    void downloadsNoMoreThanItsMemoryHoldsWhileTheFirstObjectIsLate() {
+        Map<String, SequencedSet<String>> keysByNode = new TreeMap<>();
+        store.holdCalls(call -> {
+            if (call.operation() != StoreCall.Operation.GET || TailKey.parseKey(call.key()) == null) {
+                return false;
+            }
+            SequencedSet<String> keys = keysByNode.computeIfAbsent(call.nodeName(), _ -> new LinkedHashSet<>());
+            keys.add(call.key());
+            return keys.getFirst().equals(call.key());
+        });
+
+        partitionIds.forEach(id -> cluster.sendToController(new ControllerRequest.RecoverPartition(id)));
+        simulation.runUntil(() -> keysByNode.size() == FIRST_BROKERS.size());
+        runForSeconds(1);
+        assertThat(keysByNode.values())
+                .allSatisfy(keys -> assertThat(sumObjectBytes(keys)).isLessThanOrEqualTo(REPLAY_MEMORY_BYTES));
+        assertThat(sumObjectBytes(store.getBucket().getKeys().stream()
+                        .filter(key -> TailKey.parseKey(key) != null)
+                        .toList()))
+                .isGreaterThan(2 * FIRST_BROKERS.size() * REPLAY_MEMORY_BYTES);
+
+        store.releaseCalls();
+        cluster.waitUntilHealthy();
+        partitionIds.forEach(id -> assertThat(consumeValues(id).values()).containsExactlyElementsOf(VALUES));
+    }
+
+    private int sumObjectBytes(Collection<String> keys) {
+        return keys.stream()
+                .mapToInt(key -> store.getBucket().findObject(key).length)
+                .sum();
     }
 
     @Test

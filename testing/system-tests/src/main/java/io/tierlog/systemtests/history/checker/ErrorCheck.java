@@ -41,7 +41,10 @@ final class ErrorCheck {
                 : switch (call) {
                     case Event.Commit _ -> MEMBERSHIP_ERRORS.contains(name);
                     case Event.EntityChange change -> !change.creation() && MISSING_ENTITY_ERRORS.contains(name);
-                    case Event.FailedPoll poll when poll.hasPositionRace() -> true;
+                    case Event.FailedPoll poll
+                    when poll.hasPositionRace() ->
+                        index.consumerProtocolClients.contains(poll.client())
+                                && index.leaderChanges.hasChangeNear(poll.endNanos());
                     // A scan of the compacted partition has read records that were lost meanwhile.
                     case Event.FailedPoll poll ->
                         name.equals("LogTruncationException")

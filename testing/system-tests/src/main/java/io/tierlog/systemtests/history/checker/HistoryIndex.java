@@ -5,10 +5,12 @@ import io.tierlog.systemtests.history.event.Event.Role;
 import io.tierlog.systemtests.history.event.Event.Send;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
@@ -19,6 +21,8 @@ import org.jspecify.annotations.Nullable;
 final class HistoryIndex {
     final List<PartitionHistory> partitions = new ArrayList<>();
     final Map<String, Role> roles = new TreeMap<>();
+    final Set<String> consumerProtocolClients = new HashSet<>();
+    final LeaderChanges leaderChanges = new LeaderChanges();
     final List<Event.Commit> commits = new ArrayList<>();
     final List<Event.CommitFetch> answeredCommitFetches = new ArrayList<>();
 
@@ -54,6 +58,7 @@ final class HistoryIndex {
                 Stream.of(header.partitions()).forEach(partition -> partitions.add(new PartitionHistory(partition, 0)));
             }
             case Event.ClientStart start -> roles.put(start.client(), start.role());
+            case Event.ConsumerProtocolStart start -> consumerProtocolClients.add(start.client());
             case Event.PartitionCreation creation ->
                 partitions.add(new PartitionHistory(creation.partition(), creation.timeNanos()));
             case Event.BrokerCrash crash -> crashes.add(crash);
@@ -173,6 +178,7 @@ final class HistoryIndex {
     }
 
     private void addRead(Event.Read read) {
+        leaderChanges.addRead(read);
         PartitionHistory partition = partitions.get(read.partition());
         partition.committedEnd.addObservation(read.endNanos(), read.getEndOffset());
         if (isStable(read)) {

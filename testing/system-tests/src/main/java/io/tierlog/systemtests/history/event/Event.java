@@ -66,6 +66,9 @@ public sealed interface Event {
 
     record ClientStart(String client, Role role) implements Event {}
 
+    /** The members of the group {@code client} have {@code group.protocol=consumer}. */
+    record ConsumerProtocolStart(String client) implements Event {}
+
     /** CreatePartitions was called for the next partition. */
     record PartitionCreation(long timeNanos, Partition partition) implements Event {}
 

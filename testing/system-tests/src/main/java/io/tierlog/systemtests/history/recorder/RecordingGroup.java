@@ -37,6 +37,9 @@ final class RecordingGroup {
         }
         properties.putAll(overrides);
         context.writeEvent(new Event.ClientStart(group, role));
+        if (protocol.equals("consumer")) {
+            context.writeEvent(new Event.ConsumerProtocolStart(group));
+        }
     }
 
     static void writeCommitFetch(

@@ -27,6 +27,7 @@ import static io.tierlog.systemtests.history.event.Event.NONE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tierlog.systemtests.history.event.Checksums;
 import io.tierlog.systemtests.history.event.Event;
 import io.tierlog.systemtests.history.event.Event.Failure;
 import io.tierlog.systemtests.history.event.Event.QueryKind;
@@ -35,6 +36,8 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class HistoryCheckerTest extends CheckerFixture {
     @Test
@@ -308,6 +311,35 @@ class HistoryCheckerTest extends CheckerFixture {
         events.add(new Event.FailedPoll(
                 READER, advanceTime(), advanceTime(), new Failure("CorruptRecordException", true, "")));
         assertViolations(NON_RETRIABLE_ERROR);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, 1, 0, true", "false, 1, 0, false", "true, 0, 0, false", "true, 1, 20, false"})
+    void acceptsAPositionRaceOnlyOfTheConsumerProtocolAtALeaderChange(
+            boolean usesConsumerProtocol, int nextEpoch, int delaySeconds, boolean isAccepted) throws IOException {
+        if (usesConsumerProtocol) {
+            events.add(new Event.ConsumerProtocolStart(READER));
+        }
+        addRead(READER, 0, 0);
+        events.add(new Event.Read(
+                READER,
+                0,
+                advanceTime(),
+                advanceTime(),
+                1,
+                1,
+                nextEpoch,
+                false,
+                new int[] {1},
+                Checksums.appendChecksum(0, 1)));
+        timeNanos += delaySeconds * SECOND_NANOS;
+        Failure race = new Failure(
+                "IllegalStateException", false, "Cannot set a new position without a valid current position");
+        events.add(new Event.FailedPoll(READER, advanceTime(), advanceTime(), race));
+        events.add(new Event.HistoryEnd());
+
+        assertThat(checkEvents().getViolationKinds().contains(NON_RETRIABLE_ERROR))
+                .isEqualTo(!isAccepted);
     }
 
     @Test
