@@ -19,9 +19,15 @@ public final class ObjectListings {
     /** Like {@link #listKeys}, for the keys above {@code startAfterKey}. */
     public static CompletableFuture<List<String>> listKeysAfter(
             ObjectStore store, String prefix, @Nullable String startAfterKey) {
-        return listRemainingObjects(store, prefix, startAfterKey, _ -> true, null, new ArrayList<>())
+        return listObjectsAfter(store, prefix, startAfterKey)
                 .thenApply(objects ->
                         objects.stream().map(ObjectSummary::key).sorted().toList());
+    }
+
+    /** Like {@link #listKeysAfter}, with the sizes. */
+    public static CompletableFuture<List<ObjectSummary>> listObjectsAfter(
+            ObjectStore store, String prefix, @Nullable String startAfterKey) {
+        return listRemainingObjects(store, prefix, startAfterKey, _ -> true, null, new ArrayList<>());
     }
 
     /** Returns the objects with {@code prefix} that satisfy {@code filter}, in key order. No call is retried. */

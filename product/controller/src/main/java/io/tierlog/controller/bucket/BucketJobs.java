@@ -69,6 +69,7 @@ public final class BucketJobs {
     private final SnapshotPublisher publisher;
     private final DeletionJob deletionJob;
     private final BucketMonitor monitor;
+    private final HeartbeatWriter heartbeatWriter;
     private final AuditArchiver auditArchiver;
     private final TailSealer tailSealer;
     private final TailDeletionJob tailDeletionJob;
@@ -124,6 +125,8 @@ public final class BucketJobs {
                 publisher,
                 () -> new Backoff(Duration.ofMillis(20), Duration.ofMillis(200), environment.random()));
 
+        this.heartbeatWriter =
+                new HeartbeatWriter(environment.clock(), loop, store, host, generationCheck, publisher::getUrgentIndex);
         this.placeholderSearch = new PlaceholderSearch(loop, store, host);
         this.abortedUploadSearch = new AbortedUploadSearch(loop, store, host, backoffFactory);
     }
@@ -132,6 +135,7 @@ public final class BucketJobs {
         publisher.start();
         deletionJob.runBatch();
         monitor.start();
+        heartbeatWriter.start();
         placeholderSearch.start();
         tailSealer.sealAbandonedStreams();
         tailDeletionJob.sweepDueStreams();

@@ -3,14 +3,17 @@ package io.tierlog.controller.bucket;
 import io.netty.buffer.ByteBufUtil;
 import io.tierlog.common.format.BlobFormat;
 import io.tierlog.common.format.CorruptDataException;
+import io.tierlog.common.io.Futures;
 import io.tierlog.metadata.MetadataImage;
 import io.tierlog.metadata.decision.Restoration;
+import io.tierlog.objectformat.BucketHeartbeat;
 import io.tierlog.objectformat.IncrementId;
 import io.tierlog.objectformat.IncrementListing;
 import io.tierlog.objectformat.MetadataListing;
 import io.tierlog.objectformat.SnapshotId;
 import io.tierlog.objectstore.ObjectListings;
 import io.tierlog.objectstore.ObjectStore;
+import io.tierlog.objectstore.ObjectStoreException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -95,6 +98,17 @@ public final class MetadataBucket {
                         IncrementId.formatPointerKey(clusterId),
                         response -> IncrementListing.parseKeys(
                                 List.of(IncrementId.decodePointer(clusterId, ByteBufUtil.getBytes(response)))));
+    }
+
+    /** Returns the heartbeat of {@code generation}, which has no sample if the object does not exist. */
+    public CompletableFuture<BucketHeartbeat> readHeartbeat(UUID clusterId, int generation) {
+        String key = BucketHeartbeat.formatKey(clusterId, generation);
+        return new StoreReader(store)
+                .readObject(key, response -> BucketHeartbeat.decodeObject(ByteBufUtil.getBytes(response), key))
+                .exceptionallyCompose(error -> ObjectStoreException.hasReason(
+                                Futures.unwrapCause(error), ObjectStoreException.Reason.NOT_FOUND)
+                        ? CompletableFuture.completedFuture(BucketHeartbeat.EMPTY)
+                        : CompletableFuture.failedFuture(error));
     }
 
     CompletableFuture<Void> writeIncrementPointer(IncrementId id) {

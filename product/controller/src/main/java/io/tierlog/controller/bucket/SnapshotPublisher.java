@@ -102,6 +102,8 @@ final class SnapshotPublisher {
     /** The index of the last change that a flush waits for. */
     private long requiredIndex;
 
+    private long urgentIndex;
+
     private final NavigableMap<Long, CompletableFuture<Void>> waitersByIndex = new TreeMap<>();
     private @Nullable String failure;
     private long lastSeenNextDeletionId;
@@ -132,6 +134,7 @@ final class SnapshotPublisher {
 
     void start() {
         requiredIndex = host.getImage().position().index();
+        urgentIndex = requiredIndex;
         priority = Priority.IMMEDIATE;
         lastSnapshotNanos = clock.getMonotonicNanos();
         publishChanges();
@@ -143,6 +146,11 @@ final class SnapshotPublisher {
         return increments.isEmpty()
                 ? snapshotIndex
                 : Math.max(snapshotIndex, increments.getLast().endIndex());
+    }
+
+    /** Returns the index of the last change that is published within about a second. */
+    long getUrgentIndex() {
+        return urgentIndex;
     }
 
     List<SnapshotId> getSnapshots() {
@@ -204,6 +212,9 @@ final class SnapshotPublisher {
         }
         if (newPriority == Priority.IMMEDIATE) {
             requiredIndex = host.getImage().position().index();
+        }
+        if (newPriority.compareTo(Priority.RETENTION) >= 0) {
+            urgentIndex = host.getImage().position().index();
         }
         unpublishedBytes += sizeBytes;
         if (newPriority != Priority.NONE && unpublishedBytes > host.getHistoryCapacityBytes() / 4) {

@@ -43,6 +43,7 @@ class FrozenFormatsTest {
             "metadata.wire.BrokerMessage",
             "metadata.wire.ControllerMessage",
             "objectformat.AuditObject",
+            "objectformat.BucketHeartbeat",
             "objectformat.MetadataIncrement",
             "objectformat.StoredBlock$Codec");
 
