@@ -12,6 +12,10 @@
   <dependencies>
     <dependency>
       <groupId>io.tierlog</groupId>
+      <artifactId>tierlog-controller</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.tierlog</groupId>
       <artifactId>tierlog-link</artifactId>
     </dependency>
     <dependency>

@@ -167,3 +167,10 @@ groups:
         annotations:
           summary: "Group {{ $labels.group }} is over 15 minutes behind topic {{ $labels.topic }}"
           description: "'tierlog group describe' shows its members and partitions. Delete the group if it is no longer used."
+      - alert: TierlogStandbyLag
+        expr: tierlog_standby_lag_seconds > 900 or tierlog_standby_missing_object_seconds > 900
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The bucket replica of {{ $labels.instance }} is over 15 minutes behind"
+          description: "Check the store's replication and the first site. 'tierlog standby status' shows what a takeover would lose."

@@ -6,6 +6,15 @@ import java.util.List;
 
 /** The offsets {@code [startOffset, endOffset)}. */
 public record OffsetRange(long startOffset, long endOffset) {
+    /** Returns the number of these offsets that are in none of {@code gaps}, which do not overlap; 0 if the range is empty. */
+    public long countOffsetsOutside(List<OffsetRange> gaps) {
+        return Math.max(0, endOffset - startOffset)
+                - gaps.stream()
+                        .mapToLong(gap -> Math.max(
+                                0, Math.min(endOffset, gap.endOffset) - Math.max(startOffset, gap.startOffset)))
+                        .sum();
+    }
+
     public boolean containsOffset(long offset) {
         return startOffset <= offset && offset < endOffset;
     }

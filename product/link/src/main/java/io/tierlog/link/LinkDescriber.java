@@ -1,5 +1,6 @@
 package io.tierlog.link;
 
+import io.tierlog.common.OffsetRange;
 import io.tierlog.common.PartitionId;
 import io.tierlog.metadata.Link;
 import io.tierlog.metadata.Topic;
@@ -113,7 +114,11 @@ record LinkDescriber(
                             index,
                             endOffset,
                             sourceEndOffset,
-                            Math.max(0, endOffset - export.getPosition().offset()),
+                            new OffsetRange(export.getPosition().offset(), endOffset)
+                                    .countOffsetsOutside(topic.partitions()
+                                            .get(index)
+                                            .remoteLog()
+                                            .gaps()),
                             export.getProblem());
         }
         boolean hasGrown =

@@ -25,7 +25,10 @@ import io.tierlog.server.network.ListenerSecurity;
 import io.tierlog.server.network.RequestProcessor;
 import io.tierlog.server.operator.OperatorDispatcher;
 import io.tierlog.server.produce.BatchAppender;
+import io.tierlog.server.security.AclHandlers;
+import io.tierlog.server.security.CredentialHandlers;
 import io.tierlog.server.security.DenialRecorder;
+import io.tierlog.server.security.QuotaHandlers;
 import io.tierlog.server.security.SaslHandlers;
 import io.tierlog.server.session.ClientQuotas;
 import java.io.IOException;
@@ -100,6 +103,20 @@ final class ClientFrontend {
 
     FetchHandler createFetchHandler(ShardMetadata metadata, ReadService readService, PositionCheck positionCheck) {
         return new FetchHandler(metadata, readService, quotas, fetchSessionBudget, positionCheck);
+    }
+
+    /** Adds the requests that describe and change users, ACLs and quotas. */
+    void registerSecurityHandlers(ApiTable table, ShardMetadata metadata) {
+        CredentialHandlers credentials = new CredentialHandlers(metadata);
+        table.registerHandler(ApiKeys.DESCRIBE_USER_SCRAM_CREDENTIALS, credentials::describeCredentials);
+        table.registerHandler(ApiKeys.ALTER_USER_SCRAM_CREDENTIALS, credentials::alterCredentials);
+        AclHandlers acls = new AclHandlers(metadata, security.policy());
+        table.registerHandler(ApiKeys.DESCRIBE_ACLS, acls::describeAcls);
+        table.registerHandler(ApiKeys.CREATE_ACLS, acls::createAcls);
+        table.registerHandler(ApiKeys.DELETE_ACLS, acls::deleteAcls);
+        QuotaHandlers quotaHandlers = new QuotaHandlers(metadata);
+        table.registerHandler(ApiKeys.DESCRIBE_CLIENT_QUOTAS, quotaHandlers::describeQuotas);
+        table.registerHandler(ApiKeys.ALTER_CLIENT_QUOTAS, quotaHandlers::alterQuotas);
     }
 
     /** Each queue has an event loop of its own, on which no record is written or fetched. */

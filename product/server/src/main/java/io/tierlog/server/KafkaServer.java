@@ -39,9 +39,6 @@ import io.tierlog.server.operator.OperatorHandler;
 import io.tierlog.server.operator.VerificationOperations;
 import io.tierlog.server.produce.BatchAppender;
 import io.tierlog.server.produce.InitProducerIdHandler;
-import io.tierlog.server.security.AclHandlers;
-import io.tierlog.server.security.CredentialHandlers;
-import io.tierlog.server.security.QuotaHandlers;
 import io.tierlog.server.transaction.TransactionAdminHandlers;
 import io.tierlog.server.transaction.TransactionHandlers;
 import java.io.IOException;
@@ -52,7 +49,6 @@ import org.apache.kafka.common.protocol.ApiKeys;
 final class KafkaServer {
     private final NodeEnvironment environment;
     private final NodeConfig config;
-    private final ListenerSecurity security;
     private final Broker broker;
     private final GroupCoordinator coordinator;
     private final LinkService links;
@@ -75,7 +71,6 @@ final class KafkaServer {
         this.links = links;
         this.environment = environment;
         this.config = config;
-        this.security = security;
         this.broker = broker;
         this.coordinator = coordinator;
         this.lagMonitor = new GroupLagMonitor(environment, broker::getImage, coordinator, broker.getControllerClient());
@@ -201,7 +196,7 @@ final class KafkaServer {
 
     private void registerHandlers(ApiTable table, ShardMetadata metadata, LogService logService) {
         registerGroupHandlers(table, metadata, new GroupAccess(coordinator));
-        registerSecurityHandlers(table, metadata);
+        frontend.registerSecurityHandlers(table, metadata);
         TransactionAdminHandlers transactions =
                 new TransactionAdminHandlers(metadata, logService, coordinator.getTransactions(), administrationWorker);
         table.registerHandler(ApiKeys.LIST_TRANSACTIONS, transactions::listTransactions);
@@ -221,20 +216,6 @@ final class KafkaServer {
         table.registerHandler(ApiKeys.ALTER_PARTITION_REASSIGNMENTS, new AlterPartitionReassignmentsHandler(metadata));
         table.registerHandler(ApiKeys.LIST_PARTITION_REASSIGNMENTS, new ListPartitionReassignmentsHandler(metadata));
         table.registerHandler(ApiKeys.DESCRIBE_LOG_DIRS, new DescribeLogDirsHandler(metadata, logService, diskUsage));
-    }
-
-    private void registerSecurityHandlers(ApiTable table, ShardMetadata metadata) {
-
-        CredentialHandlers credentials = new CredentialHandlers(metadata);
-        table.registerHandler(ApiKeys.DESCRIBE_USER_SCRAM_CREDENTIALS, credentials::describeCredentials);
-        table.registerHandler(ApiKeys.ALTER_USER_SCRAM_CREDENTIALS, credentials::alterCredentials);
-        AclHandlers acls = new AclHandlers(metadata, security.policy());
-        table.registerHandler(ApiKeys.DESCRIBE_ACLS, acls::describeAcls);
-        table.registerHandler(ApiKeys.CREATE_ACLS, acls::createAcls);
-        table.registerHandler(ApiKeys.DELETE_ACLS, acls::deleteAcls);
-        QuotaHandlers quotaHandlers = new QuotaHandlers(metadata);
-        table.registerHandler(ApiKeys.DESCRIBE_CLIENT_QUOTAS, quotaHandlers::describeQuotas);
-        table.registerHandler(ApiKeys.ALTER_CLIENT_QUOTAS, quotaHandlers::alterQuotas);
     }
 
     private void registerGroupHandlers(ApiTable table, ShardMetadata metadata, GroupAccess access) {

@@ -2,6 +2,8 @@ package io.tierlog.server;
 
 import com.sun.management.UnixOperatingSystemMXBean;
 import io.netty.util.internal.PlatformDependent;
+import io.tierlog.broker.control.MetadataSource;
+import io.tierlog.broker.control.ReaderClient;
 import io.tierlog.broker.reader.ReaderNode;
 import io.tierlog.common.config.NodeConfig;
 import io.tierlog.common.config.ProcessBudget;
@@ -12,20 +14,22 @@ import io.tierlog.objectstore.s3.S3ObjectStore;
 import io.tierlog.runtime.http.HttpServer;
 import io.tierlog.runtime.security.NodeSecurity;
 import io.tierlog.runtime.system.SystemEnvironment;
+import io.tierlog.server.bucket.BucketMetadataSource;
 import io.tierlog.server.network.ListenerSecurity;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
+import java.util.List;
 import java.util.Optional;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** A running reader with its client listener, on real threads and sockets. It stores nothing. */
+/** A running reader with its client listener, on real threads and sockets. It stores no record. */
 public final class ReaderProcess {
     private static final Logger LOG = LoggerFactory.getLogger(ReaderProcess.class);
 
     private ReaderProcess() {}
 
-    /** Starts a reader, and returns what stops it. It listens at once, and serves when an active controller has answered. */
+    /** Starts a reader, and returns what stops it. It listens at once, and serves when it has its lease. */
     public static AutoCloseable start(NodeConfig config) throws IOException {
         NodeResources resources = new NodeResources();
         try {
@@ -54,11 +58,13 @@ public final class ReaderProcess {
         resources.addResource(system);
         NodeSecurity security = system.getSecurity();
         AccessPolicy policy = AccessPolicy.createForNode(security.config(), security.secret());
-        ReaderNode reader = new ReaderNode(environment, config, budget, store);
+        ReaderNode reader =
+                new ReaderNode(environment, config, budget, store, createSource(environment, config, store, resources));
         HttpServer http = HttpServer.start(
                 environment, config, security, budget.descriptors().httpConnections());
         if (policy != null) {
-            http.setAuthorizer((userName, password, host) -> reader.hasLease()
+            // A reader without controllers has its own users, and its metrics matter most without a lease.
+            http.setAuthorizer((userName, password, host) -> (reader.hasLease() || config.bucketMetadata() != null)
                     && policy.allowsMonitoring(
                             reader.getView().clusterImage().accessControl(), userName, password, host));
         }
@@ -73,5 +79,18 @@ public final class ReaderProcess {
                 config.nodeId(),
                 config.listenAddress(),
                 config.shardCount());
+    }
+
+    private static MetadataSource createSource(
+            NodeEnvironment environment, NodeConfig config, ObjectStore store, NodeResources resources)
+            throws IOException {
+        NodeConfig.BucketMetadata bucketMetadata = config.bucketMetadata();
+        if (bucketMetadata == null) {
+            return new ReaderClient(
+                    environment, List.copyOf(config.controllers().values()));
+        }
+        BucketMetadataSource source = new BucketMetadataSource(environment, config, bucketMetadata, store);
+        resources.addResource(source);
+        return source;
     }
 }

@@ -1,5 +1,6 @@
 package io.tierlog.server;
 
+import io.tierlog.broker.control.ReaderClient;
 import io.tierlog.broker.reader.ReaderNode;
 import io.tierlog.broker.reader.ReaderShard;
 import io.tierlog.common.RequestException;
@@ -27,10 +28,11 @@ import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import org.apache.kafka.common.message.ConsumerGroupHeartbeatResponseData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
 
-/** Serves the Kafka protocol on top of a reader. Group requests are forwarded to the brokers, and every change is refused. */
+/** Serves the Kafka protocol on top of a reader. Every change of a topic is refused. */
 final class ReaderServer {
     /** They are advertised so that the client gets the reason instead of an unsupported version. */
     private static final List<ApiKeys> CHANGE_KEYS = List.of(
@@ -61,7 +63,7 @@ final class ReaderServer {
     /** Starts listening. Until the reader has its lease, and whenever that has ended, each request closes its connection. */
     KafkaListener startListener() throws IOException {
         ReaderShard firstShard = reader.getShards().getFirst();
-        frontend.recordDenials(firstShard.getEventLoop(), reader.getControllerClient());
+        frontend.recordDenials(firstShard.getEventLoop(), reader.getMetadataSource());
         ClientFrontend.RequestQueues queues = frontend.createQueues(loop ->
                 createApiTable(createMetadata(loop, () -> reader.getView().clientImage()), firstShard));
         return frontend.startListener(
@@ -92,11 +94,6 @@ final class ReaderServer {
     private ApiTable createApiTable(ShardMetadata metadata, ReaderShard shard) {
         ApiTable table = frontend.createApiTable(metadata, shard, false);
         ShardMetadata clusterMetadata = createClusterMetadata(metadata.getEventLoop());
-        CoordinatorLocator locator = new CoordinatorLocator(clusterMetadata);
-        table.registerHandler(
-                ApiKeys.FIND_COORDINATOR,
-                new FindCoordinatorHandler(
-                        groupId -> locator.findCoordinator(groupId).thenApply(_ -> getOwnNode(metadata.getImage()))));
         table.registerHandler(ApiKeys.DESCRIBE_CONFIGS, new DescribeConfigsHandler(clusterMetadata, config));
         // A producer gets its id, because only the refusal of its write can carry a message.
         table.registerHandler(
@@ -104,6 +101,40 @@ final class ReaderServer {
                 new InitProducerIdHandler(metadata, (_, _) -> CompletableFuture.failedFuture(createRefusal())));
         CHANGE_KEYS.forEach(
                 apiKey -> table.registerHandler(apiKey, (_, _) -> CompletableFuture.failedFuture(createRefusal())));
+        if (config.bucketMetadata() == null) {
+            registerForwarding(table, metadata, clusterMetadata, shard);
+        } else {
+            frontend.registerSecurityHandlers(table, metadata);
+            registerGroupRefusals(table, metadata);
+        }
+        return table;
+    }
+
+    /** OffsetFetch is refused too: a job that has offsets on the brokers would otherwise reset its position, and skip records. */
+    private void registerGroupRefusals(ApiTable table, ShardMetadata metadata) {
+        table.registerHandler(
+                ApiKeys.FIND_COORDINATOR,
+                new FindCoordinatorHandler(_ -> CompletableFuture.completedFuture(getOwnNode(metadata.getImage()))));
+        RequestException refusal =
+                createBucketRefusal("has no consumer groups; assign the partitions, and set their positions");
+        ForwardedRequest.API_KEYS.forEach(
+                apiKey -> table.registerHandler(apiKey, (_, _) -> CompletableFuture.failedFuture(refusal)));
+        // The library's error response would omit the message.
+        table.registerHandler(
+                ApiKeys.CONSUMER_GROUP_HEARTBEAT,
+                (_, _) -> CompletableFuture.completedFuture(new ConsumerGroupHeartbeatResponseData()
+                        .setErrorCode(refusal.getError().code())
+                        .setErrorMessage(refusal.getMessage())));
+    }
+
+    /** Group requests, and the questions about records that are not uploaded, go to the brokers. */
+    private void registerForwarding(
+            ApiTable table, ShardMetadata metadata, ShardMetadata clusterMetadata, ReaderShard shard) {
+        CoordinatorLocator locator = new CoordinatorLocator(clusterMetadata);
+        table.registerHandler(
+                ApiKeys.FIND_COORDINATOR,
+                new FindCoordinatorHandler(
+                        groupId -> locator.findCoordinator(groupId).thenApply(_ -> getOwnNode(metadata.getImage()))));
         GroupForwarder forwarder = new GroupForwarder(clusterMetadata, environment.network(), environment.clock());
         ForwardedRequest.API_KEYS.forEach(apiKey -> table.registerHandler(apiKey, forwarder));
         table.registerHandler(
@@ -112,7 +143,6 @@ final class ReaderServer {
         table.registerHandler(
                 ApiKeys.FETCH,
                 frontend.createFetchHandler(metadata, shard, new ReaderPositionCheck(clusterMetadata, forwarder)));
-        return table;
     }
 
     /** A reader names itself as the coordinator of every group. */
@@ -126,10 +156,14 @@ final class ReaderServer {
     }
 
     private CompletableFuture<?> handleOperatorRequest(ShardMetadata clusterMetadata, OperatorRequest<?> request) {
+        if (!(reader.getMetadataSource() instanceof ReaderClient controllers)) {
+            return CompletableFuture.failedFuture(createBucketRefusal(
+                    "has no connection to the cluster; 'tierlog standby status' describes its bucket"));
+        }
         return request instanceof OperatorRequest.DescribeCluster
                 ? ClusterDescriptions.describeCluster(
                         clusterMetadata,
-                        reader.getControllerClient()::describeControllers,
+                        controllers::describeControllers,
                         () -> reader.getView().readers(),
                         frontend.getAdministrationWorker())
                 : CompletableFuture.failedFuture(createRefusal());
@@ -141,7 +175,13 @@ final class ReaderServer {
 
     private ShardMetadata createMetadata(EventLoop loop, Supplier<MetadataImage> imageSupplier) {
         return new ShardMetadata(
-                reader.getNodeId(), loop, imageSupplier, reader.getControllerClient(), environment.clock());
+                reader.getNodeId(), loop, imageSupplier, reader.getMetadataSource(), environment.clock());
+    }
+
+    private RequestException createBucketRefusal(String reason) {
+        return new RequestException(
+                Errors.POLICY_VIOLATION,
+                "The reader at %s has metadata.source=bucket and %s".formatted(config.advertisedAddress(), reason));
     }
 
     private RequestException createRefusal() {

@@ -35,9 +35,10 @@ public final class ReaderTiering {
     private final EventLoop loop;
     private final ColdReads coldReads;
 
-    public ReaderTiering(NodeEnvironment environment, ColdReadConfig config, ObjectStore store) {
+    /** {@code mayBeReplica} is that of {@link StoreHealth}. */
+    public ReaderTiering(NodeEnvironment environment, ColdReadConfig config, ObjectStore store, boolean mayBeReplica) {
         this.clock = environment.clock();
-        this.health = new StoreHealth(clock, environment.metrics());
+        this.health = new StoreHealth(clock, environment.metrics(), mayBeReplica);
         this.retryPolicy = new RetryPolicy(clock, environment.random(), environment.metrics());
         this.loop = environment.threads().createEventLoop("tiering");
         this.coldReads = new ColdReads(

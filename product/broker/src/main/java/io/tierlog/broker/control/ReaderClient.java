@@ -6,10 +6,7 @@ import io.tierlog.common.format.FeatureLevels;
 import io.tierlog.common.io.EventLoop;
 import io.tierlog.common.io.Futures;
 import io.tierlog.common.io.NodeEnvironment;
-import io.tierlog.metadata.MetadataImage;
-import io.tierlog.metadata.TopicChange;
 import io.tierlog.metadata.codec.MetadataCodec;
-import io.tierlog.metadata.rpc.ControllerClient;
 import io.tierlog.metadata.rpc.ControllerRequest;
 import io.tierlog.metadata.wire.AppliedPosition;
 import io.tierlog.metadata.wire.BrokerCondition;
@@ -35,7 +32,7 @@ import org.slf4j.LoggerFactory;
  * <p>The lease needs no state at the controller. A read barrier proves that the image has everything that was committed
  * before the barrier was sent, and the reader serves for {@link #LEASE_DURATION} from that moment.
  */
-public final class ReaderClient implements ControllerClient {
+public final class ReaderClient implements MetadataSource {
     /** Longer than a controller failover, and shorter than the grace period before an expired object is deleted. */
     public static final Duration LEASE_DURATION = Duration.ofSeconds(8);
 
@@ -43,22 +40,14 @@ public final class ReaderClient implements ControllerClient {
     private static final int RENEWAL_TICKS = 5;
     private static final int WAIT_LOG_TICKS = 50;
 
-    /** Called in order on the client's loop. */
-    public interface Listener {
-        void onMetadata(MetadataImage image, List<TopicChange> changes, List<ReaderRegistration> readers);
-
-        /** The metadata that has been passed so far may be served until the monotonic time {@code deadlineNanos}. */
-        void onLeaseRenewed(long deadlineNanos);
-    }
-
     private final NodeEnvironment environment;
-    private final Supplier<ReaderRegistration> registration;
-    private final Listener listener;
     private final EventLoop loop;
     private final UUID startId;
     private final RequestTable requests;
     private final ImageFollower follower = new ImageFollower();
     private final List<ControllerLink> links;
+    private Supplier<ReaderRegistration> registration;
+    private Listener listener;
     private List<ReaderRegistration> readers = List.of();
     private @Nullable ControllerLink sessionLink;
     private boolean hasCurrentImage;
@@ -70,14 +59,9 @@ public final class ReaderClient implements ControllerClient {
     /** The result of the barrier that has not been sent yet. */
     private @Nullable CompletableFuture<ControllerRequest.Done> nextBarrier;
 
-    public ReaderClient(
-            NodeEnvironment environment,
-            List<Endpoint> controllers,
-            Supplier<ReaderRegistration> registration,
-            Listener listener) {
+    @SuppressWarnings("NullAway.Init") // start sets the remaining fields before any connection exists.
+    public ReaderClient(NodeEnvironment environment, List<Endpoint> controllers) {
         this.environment = environment;
-        this.registration = registration;
-        this.listener = listener;
         this.loop = environment.threads().createEventLoop("metadata-client");
         this.startId = environment.generateId();
         this.requests = new RequestTable(loop, environment.clock());
@@ -87,8 +71,16 @@ public final class ReaderClient implements ControllerClient {
                 .toList();
     }
 
-    public void start() {
+    @Override
+    public String describeMissingLease() {
+        return "the reader has no lease from an active controller";
+    }
+
+    @Override
+    public void start(Supplier<ReaderRegistration> registration, Listener listener) {
         loop.execute(() -> {
+            this.registration = registration;
+            this.listener = listener;
             links.forEach(ControllerLink::connect);
             loop.schedule(ControllerLink.TICK_INTERVAL, this::handleTick);
         });

@@ -1,6 +1,6 @@
 package io.tierlog.broker.reader;
 
-import io.tierlog.broker.control.ReaderClient;
+import io.tierlog.broker.control.MetadataSource;
 import io.tierlog.broker.fetch.FetchMemory;
 import io.tierlog.common.Metrics;
 import io.tierlog.common.config.NodeConfig;
@@ -22,12 +22,18 @@ public final class ReaderNode {
     private final Clock clock;
     private final ReaderRegistration registration;
     private final ReaderTiering tiering;
-    private final ReaderClient client;
+    private final MetadataSource client;
+    private final boolean hasControllers;
     private final List<ReaderShard> shards;
     private volatile ReaderView view = ReaderView.EMPTY;
     private volatile long leaseDeadlineNanos;
 
-    public ReaderNode(NodeEnvironment environment, NodeConfig config, ProcessBudget budget, ObjectStore store) {
+    public ReaderNode(
+            NodeEnvironment environment,
+            NodeConfig config,
+            ProcessBudget budget,
+            ObjectStore store,
+            MetadataSource source) {
         this.clock = environment.clock();
         this.leaseDeadlineNanos = clock.getMonotonicNanos();
         this.registration = new ReaderRegistration(
@@ -36,12 +42,9 @@ public final class ReaderNode {
                 config.external() == null ? null : config.external().advertisedAddress(),
                 config.rack(),
                 null);
-        this.tiering = new ReaderTiering(environment, ColdReadConfig.createForReader(budget), store);
-        this.client = new ReaderClient(
-                environment,
-                List.copyOf(config.controllers().values()),
-                () -> registration.withStoreFailure(tiering.findFailure()),
-                new MetadataEvents());
+        this.hasControllers = config.bucketMetadata() == null;
+        this.tiering = new ReaderTiering(environment, ColdReadConfig.createForReader(budget), store, !hasControllers);
+        this.client = source;
         // The listener has the remaining quarter, for the encoded fields of unwritten responses.
         FetchMemory fetchMemory = new FetchMemory(budget.direct().fetchBytes() * 3 / 4, environment.metrics());
         this.shards = IntStream.range(0, budget.shardCount())
@@ -56,11 +59,13 @@ public final class ReaderNode {
         registerGauges(environment.metrics());
     }
 
-    /** Registers with the controller in the background. The other readers then refer clients to this one. */
+    /** Follows the metadata in the background. With controllers, the other readers then refer clients to this one. */
     public void start() {
         shards.forEach(shard -> shard.getEventLoop().execute(shard::handleTick));
-        client.start();
-        tiering.startDamageReports(client, () -> view.clusterImage());
+        client.start(() -> registration.withStoreFailure(tiering.findFailure()), new MetadataEvents());
+        if (hasControllers) {
+            tiering.startDamageReports(client, () -> view.clusterImage());
+        }
     }
 
     /** Returns the id under which clients know this reader. */
@@ -72,7 +77,7 @@ public final class ReaderNode {
         return shards;
     }
 
-    public ReaderClient getControllerClient() {
+    public MetadataSource getMetadataSource() {
         return client;
     }
 
@@ -88,7 +93,7 @@ public final class ReaderNode {
     /** Returns why this reader serves no partition. */
     public Optional<String> checkReadiness() {
         if (!hasLease()) {
-            return Optional.of("the reader has no lease from an active controller");
+            return Optional.of(client.describeMissingLease());
         }
         return view.readers().stream()
                         .anyMatch(reader -> reader.withStoreFailure(null).equals(registration))
@@ -103,7 +108,7 @@ public final class ReaderNode {
     private void registerGauges(Metrics metrics) {
         metrics.registerGauge(
                 "reader_lease_seconds",
-                "How long the reader still serves without an answer of the active controller",
+                "How long the reader still serves unless its metadata is confirmed",
                 () -> computeRemainingLeaseNanos() / 1e9);
         metrics.registerGauge(
                 "reader_partitions",
@@ -116,7 +121,7 @@ public final class ReaderNode {
                 "tiering_store_failing", "1 if recent downloads failed", () -> tiering.findFailure() == null ? 0 : 1);
     }
 
-    private final class MetadataEvents implements ReaderClient.Listener {
+    private final class MetadataEvents implements MetadataSource.Listener {
         @Override
         public void onMetadata(MetadataImage image, List<TopicChange> changes, List<ReaderRegistration> readers) {
             ReaderView newView = view.applyChanges(image, changes, readers);

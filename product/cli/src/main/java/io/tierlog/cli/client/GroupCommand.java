@@ -3,6 +3,10 @@ package io.tierlog.cli.client;
 import io.tierlog.cli.support.ClientCommand;
 import io.tierlog.cli.support.CommandException;
 import io.tierlog.cli.support.TextTable;
+import io.tierlog.common.OffsetRange;
+import io.tierlog.common.RequestException;
+import io.tierlog.server.operator.ClusterDescription.PartitionEntry;
+import io.tierlog.server.operator.OperatorRequest;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -23,6 +27,7 @@ import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.GroupState;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.UnknownMemberIdException;
+import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.ListOffsetsRequest;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -125,6 +130,7 @@ public final class GroupCommand {
             List<Partition> partitions = new ArrayList<>();
             Map<TopicPartition, Long> endOffsets = new OffsetLookup(admin, createOperatorClient())
                     .listProvenOffsets(groupPartitions, ListOffsetsRequest.LATEST_TIMESTAMP);
+            Map<TopicPartition, PartitionEntry> entries = describeLogs();
             groupPartitions.forEach(partition -> {
                 Long endOffset = endOffsets.get(partition);
                 Optional<Long> committedOffset =
@@ -135,11 +141,39 @@ public final class GroupCommand {
                         committedOffset.orElse(null),
                         endOffset,
                         committedOffset
-                                .map(offset -> endOffset == null ? null : endOffset - offset)
+                                .map(offset -> endOffset == null
+                                        ? null
+                                        : computeLag(offset, endOffset, entries.get(partition)))
                                 .orElse(null),
                         owners.get(partition)));
             });
             return partitions;
+        }
+
+        /** A commit above the end keeps its negative lag, which shows the mistake. */
+        private static long computeLag(long committedOffset, long endOffset, @Nullable PartitionEntry entry) {
+            return entry == null || committedOffset > endOffset
+                    ? endOffset - committedOffset
+                    : new OffsetRange(Math.max(committedOffset, entry.logStartOffset()), endOffset)
+                            .countOffsetsOutside(entry.gaps());
+        }
+
+        private Map<TopicPartition, PartitionEntry> describeLogs() throws IOException {
+            Map<TopicPartition, PartitionEntry> entries = new HashMap<>();
+            try {
+                createOperatorClient()
+                        .sendRequest(new OperatorRequest.DescribeCluster())
+                        .topics()
+                        .forEach(topic -> topic.partitions()
+                                .forEach(entry -> entries.put(new TopicPartition(topic.name(), entry.index()), entry)));
+            } catch (RequestException e) {
+                if (e.getError() != Errors.CLUSTER_AUTHORIZATION_FAILED) {
+                    throw e;
+                }
+                printMessage(
+                        "Warning: without Describe on the cluster, the lag includes deleted offsets and the gaps of recoveries");
+            }
+            return entries;
         }
     }
 

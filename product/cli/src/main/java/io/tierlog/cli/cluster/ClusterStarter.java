@@ -5,6 +5,7 @@ import io.tierlog.cli.node.JvmOptions;
 import io.tierlog.cli.support.CommandException;
 import io.tierlog.cli.support.Polling;
 import io.tierlog.common.RequestException;
+import io.tierlog.common.config.NodeConfig;
 import io.tierlog.metadata.BrokerRegistration;
 import io.tierlog.objectstore.s3.S3Config;
 import io.tierlog.server.operator.ClusterDescription;
@@ -20,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
+import org.apache.kafka.common.requests.ApiVersionsRequest;
 
 /** Starts the stopped nodes of a configured local cluster, in parallel, and waits until they serve requests. */
 public final class ClusterStarter {
@@ -169,6 +171,10 @@ public final class ClusterStarter {
         if (!PortRange.isPortListening(layout.getAddress(node).port())) {
             return false;
         }
+        if (node.kind() == Kind.READER
+                && NodeConfig.load(directory.getNode(node).getConfigFile()).bucketMetadata() != null) {
+            return acceptsRequests(node);
+        }
         if (node.kind() == Kind.READER) {
             return describeCluster(node)
                     .map(cluster -> cluster.readers().stream()
@@ -190,6 +196,17 @@ public final class ClusterStarter {
                 .filter(activeBrokers ->
                         nodes.stream().allMatch(other -> other.kind() != Kind.BROKER || activeBrokers.contains(other)))
                 .isPresent();
+    }
+
+    /** A reader without a lease closes the connection. */
+    private boolean acceptsRequests(NodeName reader) {
+        try {
+            var _ = client.sendKafkaRequest(
+                    layout.getAddress(reader), new ApiVersionsRequest.Builder().build((short) 0));
+            return true;
+        } catch (IOException _) {
+            return false;
+        }
     }
 
     private boolean hasAllLeaders() {

@@ -13,6 +13,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param dataDirectory absolute
  * @param controllers the controller RPC addresses by node id; Raft uses the next port
+ * @param bucketMetadata null unless the node is a reader with {@code metadata.source=bucket}, whose {@code controllers} are empty
  * @param listenAddress the Kafka listener of a broker or a reader, or the RPC listener of a controller; the node's other ports bind
  *     to the same host
  * @param advertisedHost the host at which clients and other nodes reach this node
@@ -33,6 +35,7 @@ public record NodeConfig(
         int nodeId,
         Path dataDirectory,
         SortedMap<Integer, Endpoint> controllers,
+        @Nullable BucketMetadata bucketMetadata,
         Endpoint listenAddress,
         String advertisedHost,
         @Nullable External external,
@@ -61,6 +64,14 @@ public record NodeConfig(
         CONTROLLER,
         READER
     }
+
+    /**
+     * The {@code metadata.*} settings.
+     *
+     * @param clusterId null selects the only cluster in the bucket
+     * @param maxAge the age of the metadata at which the reader stops serving, unless {@code primaryLost}
+     */
+    public record BucketMetadata(@Nullable UUID clusterId, Duration maxAge, boolean primaryLost) {}
 
     /** The {@code external.*} settings: a second client listener, whose Metadata responses contain addresses of the same kind. */
     public record External(Endpoint listenAddress, Endpoint advertisedAddress) {}
@@ -172,7 +183,9 @@ public record NodeConfig(
         new TreeMap<>(values).forEach(NodeConfig::validateSetting);
         Role role = Settings.ROLE.getRequiredValue(values);
         int nodeId = Settings.NODE_ID.getRequiredValue(values);
-        SortedMap<Integer, Endpoint> controllers = Settings.CONTROLLERS.getRequiredValue(values);
+        BucketMetadata bucketMetadata = role == Role.READER ? parseBucketMetadata(values) : null;
+        SortedMap<Integer, Endpoint> controllers =
+                bucketMetadata != null ? new TreeMap<>() : Settings.CONTROLLERS.getRequiredValue(values);
         Endpoint defaultAddress = role != Role.CONTROLLER ? DEFAULT_BROKER_ADDRESS : controllers.get(nodeId);
         if (defaultAddress == null) {
             throw new ConfigException("Invalid setting node.id=%d: a controller needs an entry in controllers=%s"
@@ -189,6 +202,7 @@ public record NodeConfig(
                 nodeId,
                 Settings.DATA_DIRECTORY.getRequiredValue(values),
                 controllers,
+                bucketMetadata,
                 listenAddress,
                 Settings.ADVERTISED_HOST
                         .findValue(values)
@@ -257,6 +271,7 @@ public record NodeConfig(
                 nodeId,
                 dataDirectory,
                 controllers,
+                bucketMetadata,
                 listenAddress,
                 advertisedHost,
                 external,
@@ -275,6 +290,15 @@ public record NodeConfig(
                 offsetsRetention,
                 maxTransactionTimeout,
                 autoCreateTopics);
+    }
+
+    private static @Nullable BucketMetadata parseBucketMetadata(Map<String, String> values) {
+        return Settings.METADATA_FROM_BUCKET.findValue(values).orElse(false)
+                ? new BucketMetadata(
+                        Settings.METADATA_CLUSTER_ID.findValue(values).orElse(null),
+                        Settings.METADATA_MAX_AGE.findValue(values).orElse(Duration.ofMinutes(30)),
+                        Settings.METADATA_PRIMARY_LOST.findValue(values).orElse(false))
+                : null;
     }
 
     private static @Nullable External parseExternal(Map<String, String> values) {

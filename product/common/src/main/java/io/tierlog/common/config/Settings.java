@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.UUID;
 import java.util.stream.Stream;
 
 /** The keys of a node's configuration and the syntax of their values. */
@@ -19,6 +20,12 @@ final class Settings {
     static final Setting<Path> DATA_DIRECTORY = new Setting<>("data.directory", Settings::parseDataDirectory);
     static final Setting<SortedMap<Integer, Endpoint>> CONTROLLERS =
             new Setting<>("controllers", Settings::parseControllers);
+    static final Setting<Boolean> METADATA_FROM_BUCKET =
+            new Setting<>("metadata.source", Settings::parseMetadataSource);
+    static final Setting<UUID> METADATA_CLUSTER_ID = new Setting<>("metadata.cluster.id", UUID::fromString);
+    static final Setting<Duration> METADATA_MAX_AGE = new Setting<>("metadata.max.age.ms", Settings::parseMetadataAge);
+    static final Setting<Boolean> METADATA_PRIMARY_LOST =
+            new Setting<>("metadata.primary.lost", Settings::parseBoolean);
     static final Setting<Endpoint> LISTEN_ADDRESS = new Setting<>("listen.address", Endpoint::parse);
     static final Setting<String> ADVERTISED_HOST = createHostSetting("advertised.host");
     static final Setting<Endpoint> EXTERNAL_LISTEN_ADDRESS = new Setting<>("external.listen.address", Endpoint::parse);
@@ -81,6 +88,10 @@ final class Settings {
             NODE_ID,
             DATA_DIRECTORY,
             CONTROLLERS,
+            METADATA_FROM_BUCKET,
+            METADATA_CLUSTER_ID,
+            METADATA_MAX_AGE,
+            METADATA_PRIMARY_LOST,
             LISTEN_ADDRESS,
             ADVERTISED_HOST,
             EXTERNAL_LISTEN_ADDRESS,
@@ -187,6 +198,22 @@ final class Settings {
             case "reader" -> Role.READER;
             default -> throw new IllegalArgumentException("expected broker, controller or reader");
         };
+    }
+
+    private static boolean parseMetadataSource(String value) {
+        return switch (value.toLowerCase(Locale.ROOT)) {
+            case "bucket" -> true;
+            case "controllers" -> false;
+            default -> throw new IllegalArgumentException("expected controllers or bucket");
+        };
+    }
+
+    private static Duration parseMetadataAge(String value) {
+        long ageMs = parsePositiveNumber(value, Duration.ofDays(3650).toMillis());
+        if (ageMs < 10_000) {
+            throw new IllegalArgumentException("expected at least 10000, twice the interval of the bucket's heartbeat");
+        }
+        return Duration.ofMillis(ageMs);
     }
 
     private static SortedMap<Integer, Endpoint> parseControllers(String value) {

@@ -10,6 +10,7 @@ import io.tierlog.objectformat.TailKey;
 import io.tierlog.objectstore.ObjectListings;
 import io.tierlog.objectstore.ObjectStore;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -24,6 +25,9 @@ import org.slf4j.LoggerFactory;
  */
 final class HeartbeatWriter {
     private static final Logger LOG = LoggerFactory.getLogger(HeartbeatWriter.class);
+
+    /** The first calls of a leadership are those for which new leaders of partitions wait. */
+    private static final Duration START_DELAY = Duration.ofSeconds(1);
 
     private final Clock clock;
     private final EventLoop loop;
@@ -50,8 +54,12 @@ final class HeartbeatWriter {
         this.urgentIndexSupplier = urgentIndexSupplier;
     }
 
-    /** Continues the samples of earlier leaderships, if they are readable. */
     void start() {
+        loop.schedule(START_DELAY, this::continueHeartbeat);
+    }
+
+    /** Keeps the samples of earlier leaderships, if they are readable. */
+    private void continueHeartbeat() {
         loop.handleCompletion(
                 new MetadataBucket(store)
                         .readHeartbeat(

@@ -1,6 +1,7 @@
 package io.tierlog.server.lag;
 
 import io.tierlog.common.Metrics;
+import io.tierlog.common.OffsetRange;
 import io.tierlog.common.PartitionId;
 import io.tierlog.common.io.EventLoop;
 import io.tierlog.common.io.NodeEnvironment;
@@ -184,12 +185,7 @@ public final class GroupLagMonitor {
             long startOffset = log.skipGaps(Math.max(committed.committedOffset(), log.logStartOffset()));
             long endOffset = Math.max(log.endOffset(), sampledOffsets[index]);
             if (startOffset < endOffset) {
-                recordCount += endOffset
-                        - startOffset
-                        - log.gaps().stream()
-                                .filter(gap -> gap.startOffset() >= startOffset)
-                                .mapToLong(gap -> gap.endOffset() - gap.startOffset())
-                                .sum();
+                recordCount += new OffsetRange(startOffset, endOffset).countOffsetsOutside(log.gaps());
                 ageMs = Math.max(ageMs, history.computeAgeMs(new PartitionId(topic.topicId(), index), startOffset));
                 ageMs = Math.max(ageMs, computeUploadAgeMs(image, log, startOffset));
             }

@@ -36,6 +36,7 @@ public final class StoreHealth {
     private record Damage(boolean repeated, long detectedNanos) {}
 
     private final Clock clock;
+    private final boolean mayBeReplica;
     private final CircuitBreaker readBreaker;
     private final CircuitBreaker writeBreaker;
     private final LongAdder rejectedCallCount;
@@ -45,6 +46,12 @@ public final class StoreHealth {
     private long nextLogNanos;
 
     public StoreHealth(Clock clock, Metrics metrics) {
+        this(clock, metrics, false);
+    }
+
+    /** @param mayBeReplica whether objects and deletions may arrive before or after their metadata, so that a missing object is no damage */
+    public StoreHealth(Clock clock, Metrics metrics, boolean mayBeReplica) {
+        this.mayBeReplica = mayBeReplica;
         this.clock = clock;
         this.nextLogNanos = clock.getMonotonicNanos();
         this.readBreaker = new CircuitBreaker(clock);
@@ -84,6 +91,9 @@ public final class StoreHealth {
 
     /** A tail object is only counted: it is deleted within minutes, and {@code verify} and a recovery report its damage themselves. */
     public synchronized void recordDamage(String key, long position, Throwable error) {
+        if (mayBeReplica && ObjectStoreException.hasReason(error, ObjectStoreException.Reason.NOT_FOUND)) {
+            return;
+        }
         damagedResponseCount.increment();
         logFailure(key, error);
         if (TailKey.parseKey(key) != null) {

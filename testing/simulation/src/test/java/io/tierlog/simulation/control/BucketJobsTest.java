@@ -14,6 +14,7 @@ import io.tierlog.metadata.decision.Restoration;
 import io.tierlog.metadata.rpc.ControllerRequest;
 import io.tierlog.metadata.rpc.ControllerRequest.AdvanceLogStart;
 import io.tierlog.metadata.rpc.ControllerRequest.BeginUpload;
+import io.tierlog.objectformat.BucketHeartbeat;
 import io.tierlog.objectformat.ManifestPages;
 import io.tierlog.objectformat.ObjectKeys;
 import io.tierlog.simulatedio.SimulatedBucket;
@@ -224,9 +225,16 @@ class BucketJobsTest {
         assertThat(simulation.await(metadataBucket.listClusterIds())).containsExactly(clusterId);
         // The pointer follows the last snapshot.
         simulation.runFor(BucketMonitor.LISTING_INTERVAL);
-        long putCount = store.getCallCount(StoreCall.Operation.PUT);
+        List<String> writtenKeys = new ArrayList<>();
+        store.addCallListener(call -> {
+            if (call.operation() == StoreCall.Operation.PUT) {
+                writtenKeys.add(call.key());
+            }
+        });
         simulation.runFor(Duration.ofMinutes(3));
-        assertThat(store.getCallCount(StoreCall.Operation.PUT)).isEqualTo(putCount);
+        assertThat(writtenKeys)
+                .containsOnly(BucketHeartbeat.formatKey(clusterId, 0))
+                .hasSizeBetween(34, 36);
     }
 
     @Test

@@ -526,13 +526,17 @@ class SimulatedTailTest extends SimulatedScenarioFixture {
                 .toList();
         simulation.runFor(Duration.ofSeconds(3));
         List<StoreCall> calls = new ArrayList<>();
+        List<StoreCall> heartbeatListings = new ArrayList<>();
         store.addCallListener(call -> {
+            boolean isHeartbeat =
+                    call.nodeName().startsWith("controller-") && call.operation() == StoreCall.Operation.LIST;
             if (call.key().startsWith("tail/")) {
-                calls.add(call);
+                (isHeartbeat ? heartbeatListings : calls).add(call);
             }
         });
         simulation.runFor(Duration.ofSeconds(10));
         assertThat(calls).isEmpty();
+        assertThat(heartbeatListings).hasSizeLessThanOrEqualTo(2 * 3);
 
         producers.forEach(wideProducer -> wideProducer.startProducing(Duration.ofSeconds(8)));
         simulation.runFor(Duration.ofSeconds(20));

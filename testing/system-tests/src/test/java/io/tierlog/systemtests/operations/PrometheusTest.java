@@ -33,6 +33,8 @@ import org.apache.kafka.common.resource.ResourceType;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The metrics, and the unchanged rules and dashboard of the release archive, with a real Prometheus. */
 @Tag("external")
@@ -61,7 +63,7 @@ class PrometheusTest {
         Programs.runProgram("", promtool, "check", "rules", "--lint-fatal", RULES_FILE.toString())
                 .requireSuccess();
 
-        cluster.start();
+        cluster.setReaderCount(1).setNodeSetting("metadata.source", "bucket").start();
         Set<String> exportedNames = new TreeSet<>(Set.of(TLS_METRIC));
         for (NodeName node : Monitoring.listServers(cluster)) {
             Monitoring.waitUntilReady(cluster, node);
@@ -152,6 +154,26 @@ class PrometheusTest {
                         exp_samples: [{labels: '{}', value: 1}]
                 """.formatted(RULES_FILE));
 
+        Programs.runProgram("", Programs.findProgram("promtool"), "test", "rules", testFile.toString())
+                .requireSuccess();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"tierlog_standby_lag_seconds", "tierlog_standby_missing_object_seconds"})
+    void firesTheStandbyAlertAfterFifteenMinutes(String metricName) throws Exception {
+        Path testFile = Files.writeString(
+                cluster.getDirectory().getPath().resolve("standby-test.yml"), """
+                rule_files: ['%s']
+                tests:
+                  - interval: 1m
+                    input_series:
+                      - {series: '%s{job="standby",instance="reader-1"}', values: '0+60x30'}
+                    promql_expr_test:
+                      - {expr: 'count(ALERTS{alertname="TierlogStandbyLag"})', eval_time: 15m, exp_samples: []}
+                      - expr: 'count(ALERTS{alertname="TierlogStandbyLag",alertstate="firing",instance="reader-1"})'
+                        eval_time: 25m
+                        exp_samples: [{labels: '{}', value: 1}]
+                """.formatted(RULES_FILE, metricName));
         Programs.runProgram("", Programs.findProgram("promtool"), "test", "rules", testFile.toString())
                 .requireSuccess();
     }

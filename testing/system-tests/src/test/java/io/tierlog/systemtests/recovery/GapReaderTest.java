@@ -13,11 +13,14 @@ import java.util.List;
 import java.util.Map;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Reads a partition that ends in a gap, because nothing was written after its recovery. */
 class GapReaderTest {
@@ -51,6 +54,22 @@ class GapReaderTest {
     @Test
     void skipsOnlyTheReservedOffsets() throws Exception {
         assertThat(clients.getOffset(PARTITION, OffsetSpec.latest())).isEqualTo(VALUES.size() + (1L << 24));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, 1", "2, 0", "100000, 0"})
+    void groupDescribeOmitsTheGapFromTheLag(long committedOffset, long expectedLag) throws Exception {
+        String group = "group-" + committedOffset;
+        clients.getAdmin()
+                .alterConsumerGroupOffsets(group, Map.of(PARTITION, new OffsetAndMetadata(committedOffset)))
+                .all()
+                .get();
+        assertThat(CLUSTER.runCommand("group", "describe", "--group", group, "--json")
+                        .requireSuccess()
+                        .parseJson()
+                        .at("/partitions/0/lag")
+                        .asLong(-1))
+                .isEqualTo(expectedLag);
     }
 
     @Test

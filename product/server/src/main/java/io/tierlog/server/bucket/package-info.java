@@ -1,0 +1,4 @@
+@NullMarked
+package io.tierlog.server.bucket;
+
+import org.jspecify.annotations.NullMarked;

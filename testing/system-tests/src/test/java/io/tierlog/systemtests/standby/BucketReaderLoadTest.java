@@ -1,0 +1,190 @@
+package io.tierlog.systemtests.standby;
+
+import static io.tierlog.systemtests.standby.ReplicaReaderFixture.READER;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tierlog.systemtests.harness.BucketReplicator;
+import io.tierlog.systemtests.harness.Conditions;
+import io.tierlog.systemtests.harness.TestClients;
+import io.tierlog.systemtests.harness.TestCluster;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Random;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.stream.IntStream;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.clients.admin.RecordsToDelete;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.clients.producer.RecordMetadata;
+import org.apache.kafka.common.TopicPartition;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+/**
+ * Consumers follow a reader while its replica gets objects and deletions late and in random order. They must return exactly the
+ * acknowledged records, except those that DeleteRecords has removed. The properties {@code standby.*} select a longer run.
+ */
+class BucketReaderLoadTest {
+    private static final long SEED = Long.getLong("standby.seed", 1);
+    private static final Duration MAX_DELAY = Duration.ofSeconds(Long.getLong("standby.delay.seconds", 4));
+    private static final Duration LOAD_DURATION = Duration.ofSeconds(Long.getLong("standby.load.seconds", 20));
+    private static final List<TopicPartition> PARTITIONS = IntStream.range(0, 4)
+            .mapToObj(index -> new TopicPartition("events", index))
+            .toList();
+
+    /** Only this partition loses records to DeleteRecords. */
+    private static final TopicPartition EXPIRING_PARTITION = PARTITIONS.getFirst();
+
+    private record Write(String value, boolean committed) {}
+
+    /** The consumer got {@code value} at {@code offset}; or, if that is null, was told that the log starts there. */
+    private record Read(TopicPartition partition, long offset, String value) {}
+
+    @RegisterExtension
+    final TestCluster cluster = new TestCluster()
+            .setControllerCount(1)
+            .setBrokerCount(1)
+            .setReaderCount(1)
+            .setNodeSetting("deletion.delay.ms", "0");
+
+    private final Map<TopicPartition, NavigableMap<Long, Write>> writes = new HashMap<>();
+    private final Map<TopicPartition, Long> finalOffsets = new ConcurrentHashMap<>();
+    private long deletedEndOffset;
+
+    @Test
+    void returnsEveryRetainedRecordOnce() throws Exception {
+        TestClients clients = cluster.start();
+        clients.createTopic(
+                new NewTopic("events", PARTITIONS.size(), (short) 1).configs(Map.of("segment.bytes", "65536")));
+        ReplicaReaderFixture replica = ReplicaReaderFixture.start(cluster, MAX_DELAY, SEED);
+        TestClients readerClients = cluster.createReaderClients();
+        ExecutorService executor = Executors.newCachedThreadPool();
+        cluster.addResource(executor::shutdownNow);
+        Future<List<Read>> uncommittedReads = executor.submit(() -> followTopic(readerClients, "read_uncommitted"));
+        Future<List<Read>> committedReads = executor.submit(() -> followTopic(readerClients, "read_committed"));
+        Future<?> restart = executor.submit(() -> {
+            Thread.sleep(LOAD_DURATION.dividedBy(2));
+            cluster.killNodes(READER);
+            return cluster.launchNodes(READER);
+        });
+
+        writeTransactions(clients);
+        restart.get();
+        for (TopicPartition partition : PARTITIONS) {
+            finalOffsets.put(partition, writes.get(partition).lastKey() + 1);
+        }
+        Conditions.waitUntil("the consumers have reached the end", Conditions.TIMEOUT.plus(MAX_DELAY), () -> {
+            // The last markers are written after the producer's commit has returned.
+            clients.flushTopic("events");
+            // Uploads alone are copied to the bucket's metadata only every 60 s.
+            clients.createTopic(new NewTopic("marker-" + System.nanoTime(), 1, (short) 1));
+            Thread.sleep(1000);
+            return uncommittedReads.isDone() && committedReads.isDone();
+        });
+
+        checkReads(uncommittedReads.get(), false);
+        checkReads(committedReads.get(), true);
+        replica.assertNoWriteAndNoDamage();
+        assertThat(replica.getMetric("tiering_retried_failures_total"))
+                .as("reads of objects that had not arrived")
+                .isPositive();
+        assertThat(replica.replicator().listDeliveredChanges()).anyMatch(BucketReplicator.Change::deletion);
+    }
+
+    private void writeTransactions(TestClients clients) throws Exception {
+        Random random = new Random(SEED);
+        long deadlineNanos = System.nanoTime() + LOAD_DURATION.toNanos();
+        try (var producer = clients.createProducer(Map.of("transactional.id", "writer"))) {
+            producer.initTransactions();
+            for (int index = 0; System.nanoTime() - deadlineNanos < 0; index++) {
+                producer.beginTransaction();
+                Map<String, Future<RecordMetadata>> sends = new HashMap<>();
+                for (int position = 0; position < 100; position++) {
+                    String value = index + "-" + position + "-" + "x".repeat(random.nextInt(1000));
+                    sends.put(
+                            value,
+                            producer.send(new ProducerRecord<>("events", position % PARTITIONS.size(), null, value)));
+                }
+                producer.flush();
+                boolean committed = random.nextInt(4) > 0;
+                if (committed) {
+                    producer.commitTransaction();
+                } else {
+                    producer.abortTransaction();
+                }
+                for (var send : sends.entrySet()) {
+                    RecordMetadata result = send.getValue().get();
+                    writes.computeIfAbsent(PARTITIONS.get(result.partition()), _ -> new TreeMap<>())
+                            .put(result.offset(), new Write(send.getKey(), committed));
+                }
+                if (index % 20 == 19) {
+                    deletedEndOffset = writes.get(EXPIRING_PARTITION).lastKey() / 2;
+                    clients.getAdmin()
+                            .deleteRecords(Map.of(EXPIRING_PARTITION, RecordsToDelete.beforeOffset(deletedEndOffset)))
+                            .all()
+                            .get();
+                }
+                Thread.sleep(50);
+            }
+        }
+    }
+
+    private List<Read> followTopic(TestClients clients, String isolationLevel) throws Exception {
+        List<Read> reads = new ArrayList<>();
+        try (var consumer = clients.createConsumer(Map.of("isolation.level", isolationLevel))) {
+            consumer.assign(PARTITIONS);
+            PARTITIONS.forEach(partition -> consumer.seek(partition, 0));
+            while (PARTITIONS.stream()
+                    .anyMatch(partition ->
+                            consumer.position(partition) < finalOffsets.getOrDefault(partition, Long.MAX_VALUE))) {
+                try {
+                    for (ConsumerRecord<String, String> record : consumer.poll(Duration.ofMillis(200))) {
+                        reads.add(new Read(PARTITIONS.get(record.partition()), record.offset(), record.value()));
+                    }
+                } catch (OffsetOutOfRangeException e) {
+                    assertThat(e.partitions()).containsOnly(EXPIRING_PARTITION);
+                    // A restarted reader can have older metadata than the one that has refused the position.
+                    long startOffset = Math.max(
+                            consumer.position(EXPIRING_PARTITION),
+                            clients.getOffset(EXPIRING_PARTITION, OffsetSpec.earliest()));
+                    reads.add(new Read(EXPIRING_PARTITION, startOffset, null));
+                    consumer.seek(EXPIRING_PARTITION, startOffset);
+                }
+            }
+        }
+        return reads;
+    }
+
+    private void checkReads(List<Read> reads, boolean readCommitted) {
+        for (TopicPartition partition : PARTITIONS) {
+            NavigableMap<Long, Write> expected = new TreeMap<>(writes.get(partition));
+            expected.values().removeIf(write -> readCommitted && !write.committed());
+            for (Read read : reads) {
+                if (!read.partition().equals(partition)) {
+                    continue;
+                }
+                if (read.value() == null) {
+                    assertThat(read.offset()).isLessThanOrEqualTo(deletedEndOffset);
+                    expected.headMap(read.offset()).clear();
+                } else {
+                    Map.Entry<Long, Write> next = expected.pollFirstEntry();
+                    assertThat(read)
+                            .isEqualTo(new Read(
+                                    partition, next.getKey(), next.getValue().value()));
+                }
+            }
+            assertThat(expected).as("the unread records of %s", partition).isEmpty();
+        }
+    }
+}
