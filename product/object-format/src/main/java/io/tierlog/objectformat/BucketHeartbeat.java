@@ -24,7 +24,7 @@ public record BucketHeartbeat(List<Sample> samples) {
     public static final Duration INTERVAL = Duration.ofSeconds(5);
 
     private static final BlobFormat FORMAT = new BlobFormat("Bucket heartbeat", 0x544C4842, 1);
-    private static final int MAX_SAMPLE_COUNT = 40;
+    private static final int MAX_SAMPLE_COUNT = 64;
 
     /** A sample is removed if that leaves a distance of less than this fraction of its age. */
     private static final int DISTANCE_DIVISOR = 4;

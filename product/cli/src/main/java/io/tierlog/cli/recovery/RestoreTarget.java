@@ -52,11 +52,16 @@ public final class RestoreTarget {
                 : new LocalRestore(localPath, commandSpec.commandLine().getErr()::println);
     }
 
-    public NodeConfig loadConfig() throws IOException, InterruptedException {
+    /** Like {@link #loadConfig}, for a command that needs only the bucket, and so accepts every role. */
+    public NodeConfig loadNodeConfig() throws IOException, InterruptedException {
         LocalRestore localCluster = findLocalCluster();
-        NodeConfig config = localCluster != null
+        return localCluster != null
                 ? localCluster.loadConfig(configFile)
                 : NodeConfig.load(configFile, System.getenv());
+    }
+
+    public NodeConfig loadConfig() throws IOException, InterruptedException {
+        NodeConfig config = loadNodeConfig();
         if (config.role() != NodeConfig.Role.CONTROLLER) {
             throw new CommandException(commandSpec.name() + " needs a configuration with role=controller");
         }

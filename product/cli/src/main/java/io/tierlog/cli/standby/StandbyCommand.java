@@ -2,7 +2,10 @@ package io.tierlog.cli.standby;
 
 import picocli.CommandLine.Command;
 
-@Command(name = "standby", description = "Check a replica of the bucket, or take over from it in a second site.")
+@Command(
+        name = "standby",
+        description = "Check a replica of the bucket, or take over from it in a second site.",
+        subcommands = {StandbyStatusCommand.class})
 public final class StandbyCommand {
     private StandbyCommand() {}
 }

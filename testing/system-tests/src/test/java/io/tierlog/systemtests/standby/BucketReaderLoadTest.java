@@ -3,6 +3,7 @@ package io.tierlog.systemtests.standby;
 import static io.tierlog.systemtests.standby.ReplicaReaderFixture.READER;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.tierlog.systemtests.harness.BucketReplicator;
 import io.tierlog.systemtests.harness.Conditions;
 import io.tierlog.systemtests.harness.TestClients;
@@ -33,7 +34,7 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 
 /**
  * Consumers follow a reader while its replica gets objects and deletions late and in random order. They must return exactly the
- * acknowledged records, except those that DeleteRecords has removed. The properties {@code standby.*} select a longer run.
+ * acknowledged records, except those that DeleteRecords has removed, and {@code standby status} must not understate the loss. The properties {@code standby.*} select a longer run.
  */
 class BucketReaderLoadTest {
     private static final long SEED = Long.getLong("standby.seed", 1);
@@ -46,7 +47,7 @@ class BucketReaderLoadTest {
     /** Only this partition loses records to DeleteRecords. */
     private static final TopicPartition EXPIRING_PARTITION = PARTITIONS.getFirst();
 
-    private record Write(String value, boolean committed) {}
+    private record Write(String value, boolean committed, long acknowledgedTimeMs) {}
 
     /** The consumer got {@code value} at {@code offset}; or, if that is null, was told that the log starts there. */
     private record Read(TopicPartition partition, long offset, String value) {}
@@ -73,14 +74,19 @@ class BucketReaderLoadTest {
         cluster.addResource(executor::shutdownNow);
         Future<List<Read>> uncommittedReads = executor.submit(() -> followTopic(readerClients, "read_uncommitted"));
         Future<List<Read>> committedReads = executor.submit(() -> followTopic(readerClients, "read_committed"));
-        Future<?> restart = executor.submit(() -> {
+        Future<List<JsonNode>> statuses = executor.submit(() -> {
             Thread.sleep(LOAD_DURATION.dividedBy(2));
             cluster.killNodes(READER);
-            return cluster.launchNodes(READER);
+            cluster.launchNodes(READER);
+            List<JsonNode> results = new ArrayList<>();
+            do {
+                results.add(replica.runStatus("--json").parseJson());
+                Thread.sleep(5000);
+            } while (finalOffsets.isEmpty());
+            return results;
         });
 
         writeTransactions(clients);
-        restart.get();
         for (TopicPartition partition : PARTITIONS) {
             finalOffsets.put(partition, writes.get(partition).lastKey() + 1);
         }
@@ -95,6 +101,7 @@ class BucketReaderLoadTest {
 
         checkReads(uncommittedReads.get(), false);
         checkReads(committedReads.get(), true);
+        statuses.get().forEach(this::checkStatus);
         replica.assertNoWriteAndNoDamage();
         assertThat(replica.getMetric("tiering_retried_failures_total"))
                 .as("reads of objects that had not arrived")
@@ -117,6 +124,7 @@ class BucketReaderLoadTest {
                             producer.send(new ProducerRecord<>("events", position % PARTITIONS.size(), null, value)));
                 }
                 producer.flush();
+                long acknowledgedTimeMs = System.currentTimeMillis();
                 boolean committed = random.nextInt(4) > 0;
                 if (committed) {
                     producer.commitTransaction();
@@ -126,7 +134,7 @@ class BucketReaderLoadTest {
                 for (var send : sends.entrySet()) {
                     RecordMetadata result = send.getValue().get();
                     writes.computeIfAbsent(PARTITIONS.get(result.partition()), _ -> new TreeMap<>())
-                            .put(result.offset(), new Write(send.getKey(), committed));
+                            .put(result.offset(), new Write(send.getKey(), committed, acknowledgedTimeMs));
                 }
                 if (index % 20 == 19) {
                     deletedEndOffset = writes.get(EXPIRING_PARTITION).lastKey() / 2;
@@ -164,6 +172,24 @@ class BucketReaderLoadTest {
             }
         }
         return reads;
+    }
+
+    /** Each record from before the reported time is below the end that a takeover keeps, or that it reports as lost. */
+    private void checkStatus(JsonNode status) {
+        System.out.printf("standby status: lagMs=%s%n", status.get("lagMs"));
+        long completeTimeMs = status.get("completeTimeMs").asLong(0);
+        writes.forEach((partition, partitionWrites) -> {
+            long knownEndOffset = status.get("partitions")
+                    .valueStream()
+                    .filter(entry -> entry.get("topic").asText().equals(partition.topic())
+                            && entry.at("/partitionId/index").asInt() == partition.partition())
+                    .mapToLong(entry -> entry.get("knownEndOffset").asLong())
+                    .findFirst()
+                    .orElse(0);
+            assertThat(partitionWrites.tailMap(knownEndOffset).values())
+                    .as("the unreported loss of %s in %s", partition, status)
+                    .allMatch(write -> write.acknowledgedTimeMs() >= completeTimeMs);
+        });
     }
 
     private void checkReads(List<Read> reads, boolean readCommitted) {

@@ -9,7 +9,9 @@ import io.tierlog.localstore.proxy.FaultProxy;
 import io.tierlog.localstore.proxy.FaultRule;
 import io.tierlog.localstore.proxy.ProxyStatistics;
 import io.tierlog.systemtests.harness.BucketReplicator;
+import io.tierlog.systemtests.harness.CommandResult;
 import io.tierlog.systemtests.harness.NodeSettings;
+import io.tierlog.systemtests.harness.Programs;
 import io.tierlog.systemtests.harness.TestCluster;
 import io.tierlog.systemtests.operations.Monitoring;
 import java.io.IOException;
@@ -41,6 +43,16 @@ record ReplicaReaderFixture(TestCluster cluster, BucketReplicator replicator, Fa
 
     double getMetric(String name) throws IOException, InterruptedException {
         return Monitoring.getMetric(cluster, READER, "tierlog_" + name);
+    }
+
+    /** Runs {@code standby status} with the reader's configuration. */
+    CommandResult runStatus(String... options) throws IOException, InterruptedException {
+        ProcessBuilder builder = Programs.createTierlogProcess(
+                "standby",
+                "status",
+                "--config=" + cluster.getDirectory().getNode(READER).getConfigFile());
+        builder.command().addAll(List.of(options));
+        return Programs.runProgram(builder, "").requireSuccess();
     }
 
     void assertNoWriteAndNoDamage() throws IOException, InterruptedException {
