@@ -10,6 +10,7 @@ import io.tierlog.objectformat.IncrementListing;
 import io.tierlog.objectformat.MetadataIncrement;
 import io.tierlog.objectformat.SnapshotId;
 import io.tierlog.objectstore.ObjectStore;
+import io.tierlog.objectstore.ObjectStoreException;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -20,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 /** Loads the latest image that a bucket's snapshots and increments yield. Blocking; each call is repeated a few times. */
 public final class MetadataLoader {
     private static final int CONCURRENT_READ_COUNT = 32;
+    private static final int MAX_LISTING_COUNT = 5;
 
     private final ObjectStore store;
     private final MetadataBucket bucket;
@@ -64,18 +66,31 @@ public final class MetadataLoader {
     public static MetadataImage loadArrivedImage(
             ObjectStore store, UUID clusterId, @Nullable MetadataImage previous, Map<String, String> damageByKey)
             throws IOException, InterruptedException {
-        MetadataLoader loader = new MetadataLoader(store, damageByKey);
-        List<SnapshotId> snapshots = RetryingStore.retryCall(() -> loader.bucket.listCluster(clusterId))
-                .snapshots();
-        MetadataImage image = previous == null ? null : loader.applyChain(previous, loader.listIncrements(previous));
+        for (int attemptCount = 1; ; attemptCount++) {
+            try {
+                return new MetadataLoader(store, damageByKey).advanceImage(clusterId, previous);
+            } catch (ObjectStoreException e) {
+                // A deletion can arrive between the listing and the read.
+                if (e.getReason() != ObjectStoreException.Reason.NOT_FOUND || attemptCount == MAX_LISTING_COUNT) {
+                    throw e;
+                }
+            }
+        }
+    }
+
+    private MetadataImage advanceImage(UUID clusterId, @Nullable MetadataImage previous)
+            throws IOException, InterruptedException {
+        List<SnapshotId> snapshots =
+                RetryingStore.retryCall(() -> bucket.listCluster(clusterId)).snapshots();
+        MetadataImage image = previous == null ? null : applyChain(previous, listIncrements(previous));
         for (SnapshotId id : snapshots.reversed()) {
             if (image != null
                     && id.formatKey().compareTo(SnapshotId.fromImage(image).formatKey()) <= 0) {
                 break;
             }
             try {
-                MetadataImage snapshot = RetryingStore.retryCall(() -> loader.bucket.loadSnapshot(id));
-                return loader.applyChain(snapshot, loader.listIncrements(snapshot));
+                MetadataImage snapshot = RetryingStore.retryCall(() -> bucket.loadSnapshot(id));
+                return applyChain(snapshot, listIncrements(snapshot));
             } catch (CorruptDataException e) {
                 damageByKey.put(id.formatKey(), String.valueOf(e.getMessage()));
             }
