@@ -14,7 +14,6 @@ import java.net.URI;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -23,7 +22,6 @@ import org.junit.jupiter.api.Test;
 class S3ConnectionTest {
     private static final int MAX_ROUND_COUNT = 8;
 
-    private final CompletableFuture<Integer> closedSlowPort = new CompletableFuture<>();
     private volatile int lastPort;
     private volatile int slowPort;
     private volatile long delayNanos;
@@ -43,21 +41,25 @@ class S3ConnectionTest {
                     .toList()
                     .forEach(CompletableFuture::join);
             // On a busy machine, the median is higher, or another PUT has just caused a replacement.
-            for (int round = 0; round < MAX_ROUND_COUNT && !closedSlowPort.isDone(); round++) {
+            boolean isReplaced = false;
+            for (int round = 0; round < MAX_ROUND_COUNT && !isReplaced; round++) {
                 slowPort = 0;
                 for (int count = 0; count < 40; count++) {
                     putObject(store);
                 }
                 delayNanos = Duration.ofMillis(500L * (round + 1)).toNanos();
-                slowPort = lastPort;
+                int previousPort = lastPort;
+                slowPort = previousPort;
+                double previousCount = metrics.getValue("store_replaced_connections_total");
                 putObject(store);
-                closedSlowPort.copy().completeOnTimeout(0, 1, TimeUnit.SECONDS).join();
+                isReplaced = lastPort == previousPort
+                        && metrics.getValue("store_replaced_connections_total") > previousCount;
             }
             putObject(store);
 
-            assertThat(closedSlowPort).isCompleted();
-            assertThat(lastPort).isNotEqualTo(closedSlowPort.join());
-            assertThat(metrics.getValue("store_replaced_connections_total")).isPositive();
+            assertThat(isReplaced).isTrue();
+            // A connection that is kept takes the next request.
+            assertThat(lastPort).isNotEqualTo(slowPort);
             assertThat(metrics.getValue("store_errors_total")).isZero();
         } finally {
             server.stop(0);
@@ -73,13 +75,8 @@ class S3ConnectionTest {
         try (exchange) {
             exchange.getRequestBody().readAllBytes();
             int port = exchange.getRemoteAddress().getPort();
-            if (exchange.getRequestMethod().equals("PUT")) {
-                lastPort = port;
-                LockSupport.parkNanos(port == slowPort ? delayNanos : 0);
-            } else if (port == slowPort
-                    && "close".equalsIgnoreCase(exchange.getRequestHeaders().getFirst("Connection"))) {
-                closedSlowPort.complete(port);
-            }
+            lastPort = port;
+            LockSupport.parkNanos(port == slowPort ? delayNanos : 0);
             exchange.getResponseHeaders().add("ETag", "tag");
             exchange.sendResponseHeaders(200, -1);
         }

@@ -11,7 +11,7 @@ import java.time.Duration;
 
 /** A request body whose reads block as an {@link UploadPacer} demands. */
 final class PacedInputStream extends ByteBufInputStream {
-    private static final int RESERVATION_BYTES = 32 << 10;
+    static final int RESERVATION_BYTES = 32 << 10;
 
     private final UploadPacer pacer;
     private int reservedBytes;
@@ -19,6 +19,11 @@ final class PacedInputStream extends ByteBufInputStream {
     PacedInputStream(ByteBuffer body, UploadPacer pacer) {
         super(Unpooled.wrappedBuffer(body));
         this.pacer = pacer;
+    }
+
+    static ObjectStoreException createAbandonment() {
+        return new ObjectStoreException(
+                ObjectStoreException.Reason.NOT_SENT, "The upload has left its bandwidth to others", null);
     }
 
     @Override
@@ -41,8 +46,7 @@ final class PacedInputStream extends ByteBufInputStream {
                     delayNanos != 0;
                     delayNanos = pacer.reserveBytes(reservedBytes)) {
                 if (delayNanos == UploadPacer.ABANDON) {
-                    throw new ObjectStoreException(
-                            ObjectStoreException.Reason.NOT_SENT, "The upload has left its bandwidth to others", null);
+                    throw createAbandonment();
                 }
                 Thread.sleep(Duration.ofNanos(delayNanos));
             }

@@ -6,33 +6,30 @@ import io.tierlog.common.io.Futures;
 import io.tierlog.common.io.Threads;
 import io.tierlog.objectstore.ObjectStoreException;
 import io.tierlog.objectstore.ObjectStoreException.Reason;
+import io.tierlog.objectstore.UploadPacer;
 import io.tierlog.runtime.system.ThreadPriorities;
 import java.io.IOException;
-import java.io.InterruptedIOException;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BooleanSupplier;
-import javax.net.ssl.SSLHandshakeException;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.awscore.AwsRequestOverrideConfiguration;
-import software.amazon.awssdk.core.exception.ApiCallTimeoutException;
-import software.amazon.awssdk.core.exception.SdkClientException;
 import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.http.TlsTrustManagersProvider;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.S3Exception;
 
-/** Runs each blocking SDK call on its own thread with a timeout, and classifies and counts its failure. */
+/** Runs each call with a timeout, and counts it: a transfer on a {@link DirectClient}, and a blocking SDK call on its own thread. */
 final class S3CallExecutor implements AutoCloseable {
     /** SDK requests, each of which must carry {@code timeout}. */
     interface Call<T> {
@@ -50,8 +47,14 @@ final class S3CallExecutor implements AutoCloseable {
         boolean isStoreAnswering() throws IOException;
     }
 
-    private static final Set<String> UNSUPPORTED_ERROR_CODES =
-            Set.of("InvalidRequest", "InvalidArgument", "NotImplemented", "ExcessHeaderValues");
+    /** How one kind of transfer is sent, if the SDK sends it, and how its timeout grows. */
+    private record Route(
+            String operation,
+            DirectClient client,
+            ExecutorService sdkThreads,
+            LongAdder sdkCount,
+            TransferTimeouts timeouts,
+            StoreProbe probe) {}
 
     private static final int READ_PROBE_TIMEOUT_DIVISOR = 5;
 
@@ -68,18 +71,21 @@ final class S3CallExecutor implements AutoCloseable {
                 task.run();
             }));
 
-    private final RangeSigner signer;
-    private final RangeClient rangeClient;
+    private final TemplateSigner signer;
+    private final DirectClient downloadClient;
+    private final DirectClient uploadClient;
+    private final DirectClient pacedUploadClient;
     private final LongAdder requestCount;
     private final LongAdder errorCount;
     private final LongAdder throttledCount;
     private final LongAdder timeoutCount;
     private final LongAdder sdkRangeCount;
-    private final LongAdder replacedConnectionCount;
+    private final LongAdder sdkUploadCount;
     private final LongAdder inFlightCount = new LongAdder();
 
     private final TransferTimeouts uploadTimeouts;
     private final TransferTimeouts downloadTimeouts;
+    private final TransferTimeouts fixedTimeouts;
 
     /** A client's socket timeout limits the wait for a response, so transfers with an extended timeout have a client without one. */
     private final Map<Duration, S3Client> clientsBySocketTimeout = new HashMap<>();
@@ -89,9 +95,30 @@ final class S3CallExecutor implements AutoCloseable {
         this.metrics = metrics;
         this.uploadTimeouts = new TransferTimeouts(config);
         this.downloadTimeouts = new TransferTimeouts(config);
+        this.fixedTimeouts = new TransferTimeouts(config);
         this.trustManagers = S3Clients.loadTrustManagers(config.store().caFile());
-        this.signer = new RangeSigner(S3Clients.createAuthScheme(config), config.credentialsProvider());
-        this.rangeClient = new RangeClient(signer, trustManagers, executor, config.getMaxRangeConnections());
+        this.signer = new TemplateSigner(S3Clients.createAuthScheme(config), config.credentialsProvider());
+        this.downloadClient = new DirectClient(
+                "store-download",
+                Threads.Priority.COLD,
+                signer,
+                trustManagers,
+                executor,
+                config.getMaxDownloadConnections());
+        this.uploadClient = new DirectClient(
+                "store-put",
+                Threads.Priority.LIVE_COMPUTATION,
+                signer,
+                trustManagers,
+                executor,
+                config.getMaxUploadConnections());
+        this.pacedUploadClient = new DirectClient(
+                "store-upload",
+                Threads.Priority.BACKGROUND,
+                signer,
+                trustManagers,
+                executor,
+                config.getMaxUploadConnections());
         requestCount = metrics.createCounter("store_requests_total", "Object store calls.");
         errorCount = metrics.createCounter("store_errors_total", "Failed object store calls.");
         throttledCount = metrics.createCounter("store_throttled_total", "Object store calls that were throttled.");
@@ -99,9 +126,9 @@ final class S3CallExecutor implements AutoCloseable {
         sdkRangeCount = metrics.createCounter(
                 "store_sdk_range_requests_total",
                 "Ranged GETs that the SDK sent, at several times the CPU time: the first ones, failed ones, and all through an HTTP proxy.");
-        replacedConnectionCount = metrics.createCounter(
-                "store_replaced_connections_total",
-                "Connections to the object store that were closed after a slow PUT.");
+        sdkUploadCount = metrics.createCounter(
+                "store_sdk_upload_requests_total",
+                "PUTs that the SDK sent, at several times the CPU time: the first ones, failed ones, and all through an HTTP proxy.");
         metrics.registerGauge("store_requests_in_flight", "Object store calls in flight.", inFlightCount::doubleValue);
         // The metric exists before the first call.
         getCallDurations("PutObject");
@@ -116,7 +143,7 @@ final class S3CallExecutor implements AutoCloseable {
 
     /** The future completes only after {@code call} has returned, so {@code call} no longer touches its buffers. */
     <T> CompletableFuture<T> submitCall(String operation, String key, Duration timeout, Call<T> call) {
-        return submitTask(executor, operation, key, () -> executeCall(timeout, call));
+        return submitTask(executor, operation, key, System.nanoTime(), () -> executeCall(timeout, call));
     }
 
     /**
@@ -129,64 +156,88 @@ final class S3CallExecutor implements AutoCloseable {
                 executor,
                 "GetObject",
                 key,
+                System.nanoTime(),
                 () -> executeTransfer(downloadTimeouts, bodyBytes, hasProgress::getAsBoolean, call));
     }
 
     /**
-     * Downloads a range on threads that yield the CPU to live traffic: by the {@link RangeClient}, or if that declines, by {@code
+     * Downloads a range on threads that yield the CPU to live traffic: by the {@link DirectClient}, or if that declines, by {@code
      * sdkAction}. The callers bound the number of such calls.
      */
     CompletableFuture<Void> submitRange(RangeDownload download, Action sdkAction) {
-        int bodyBytes = download.getTarget().limit();
-        Duration timeout = downloadTimeouts.getTimeout(bodyBytes);
+        return submitTransfer(
+                new Route(
+                        "GetObject",
+                        downloadClient,
+                        coldExecutor,
+                        sdkRangeCount,
+                        downloadTimeouts,
+                        download::hasResponse),
+                download,
+                sdkAction);
+    }
+
+    /** Sends a body by a {@link DirectClient}, or if that declines, by {@code sdkAction}. With {@code extendsTimeout}, see {@link TransferTimeouts}. */
+    CompletableFuture<Void> submitUpload(
+            String operation, BodyUpload upload, boolean extendsTimeout, Action sdkAction) {
+        return submitTransfer(
+                new Route(
+                        operation,
+                        upload.getPacer().equals(UploadPacer.NONE) ? uploadClient : pacedUploadClient,
+                        executor,
+                        sdkUploadCount,
+                        extendsTimeout ? uploadTimeouts : fixedTimeouts,
+                        () -> extendsTimeout && isStoreAnswering(upload.getKey())),
+                upload,
+                sdkAction);
+    }
+
+    /** Starts the threads of the transfers, whose priorities are relative to that of the calling thread. */
+    void startThreads() {
+        List.of(downloadClient, uploadClient, pacedUploadClient).forEach(DirectClient::startLoops);
+    }
+
+    private CompletableFuture<Void> submitTransfer(Route route, DirectRequest request, Action sdkAction) {
+        String key = request.getKey();
+        int bodyBytes = request.getTransferBytes();
+        Duration timeout = route.timeouts().getTimeout(bodyBytes);
         long startNanos = System.nanoTime();
-        CompletableFuture<Void> result = new CompletableFuture<>();
         inFlightCount.increment();
-        rangeClient.downloadRange(download, timeout).whenComplete((isDownloaded, failure) -> {
+        CompletableFuture<Void> result = new CompletableFuture<>();
+        route.client().sendRequest(request, timeout).whenComplete((isComplete, failure) -> {
             inFlightCount.decrement();
-            if (failure == null && !isDownloaded) {
-                Futures.forwardOutcome(submitSdkRange(download, sdkAction), result);
-                return;
+            Executor threads = Runnable::run;
+            Callable<Boolean> remainder;
+            if (failure != null) {
+                boolean isTimeout = S3Failures.classifyFailure(failure) == Reason.TIMED_OUT;
+                threads = isTimeout ? executor : threads;
+                remainder = () -> {
+                    if (isTimeout) {
+                        route.timeouts()
+                                .recordTimeout(bodyBytes, timeout, route.probe().isStoreAnswering());
+                    }
+                    throw failure instanceof Exception exception ? exception : new IOException(failure);
+                };
+            } else if (isComplete) {
+                remainder = () -> {
+                    route.timeouts().recordSuccess(bodyBytes, Duration.ofNanos(System.nanoTime() - startNanos));
+                    return true;
+                };
+            } else {
+                route.sdkCount().increment();
+                threads = route.sdkThreads();
+                remainder = () -> executeTransfer(route.timeouts(), bodyBytes, route.probe(), (client, callTimeout) -> {
+                    sdkAction.execute(client, callTimeout);
+                    signer.adoptLastRequest(key);
+                    return true;
+                });
             }
-            Duration duration = Duration.ofNanos(System.nanoTime() - startNanos);
-            requestCount.increment();
-            getCallDurations("GetObject").recordDuration(duration.toNanos());
-            if (failure == null) {
-                downloadTimeouts.recordSuccess(bodyBytes, duration);
-                result.complete(null);
-                return;
-            }
-            if (classifyFailure(failure) == Reason.TIMED_OUT) {
-                downloadTimeouts.recordTimeout(bodyBytes, timeout, download.hasResponse());
-            }
-            result.completeExceptionally(recordFailure("GetObject", download.getKey(), failure));
+            Futures.forwardOutcome(
+                    submitTask(threads, route.operation(), key, startNanos, remainder)
+                            .thenAccept(_ -> {}),
+                    result);
         });
         return result;
-    }
-
-    private CompletableFuture<Void> submitSdkRange(RangeDownload download, Action action) {
-        sdkRangeCount.increment();
-        Call<Boolean> call = (client, timeout) -> {
-            action.execute(client, timeout);
-            signer.adoptLastRequest(download.getKey());
-            return true;
-        };
-        int bodyBytes = download.getTarget().limit();
-        return submitTask(
-                        coldExecutor,
-                        "GetObject",
-                        download.getKey(),
-                        () -> executeTransfer(downloadTimeouts, bodyBytes, download::hasResponse, call))
-                .thenAccept(_ -> {});
-    }
-
-    /** As {@link #submitCall}, for a call that sends {@code bodyBytes}, with a timeout of {@link TransferTimeouts}. */
-    <T> CompletableFuture<T> submitUpload(String operation, String key, int bodyBytes, Call<T> call) {
-        return submitTask(
-                executor,
-                operation,
-                key,
-                () -> executeTransfer(uploadTimeouts, bodyBytes, () -> isStoreAnswering(key), call));
     }
 
     private <T> T executeTransfer(TransferTimeouts timeouts, int bodyBytes, StoreProbe probe, Call<T> call)
@@ -199,7 +250,7 @@ final class S3CallExecutor implements AutoCloseable {
             timeouts.recordSuccess(bodyBytes, Duration.ofNanos(System.nanoTime() - startNanos));
             return result;
         } catch (IOException | SdkException failure) {
-            if (classifyFailure(failure) == Reason.TIMED_OUT) {
+            if (S3Failures.classifyFailure(failure) == Reason.TIMED_OUT) {
                 timeouts.recordTimeout(bodyBytes, timeout, probe.isStoreAnswering());
             }
             throw failure;
@@ -225,26 +276,6 @@ final class S3CallExecutor implements AutoCloseable {
                                 RequestBody.empty()));
     }
 
-    /**
-     * Closes the connection of the call that has just returned, so that a later one opens another, perhaps to another address. The SDK
-     * offers no access to it, but its pool hands out the last released connection first, unless a concurrent call takes that.
-     */
-    void closeLastConnection(String key) {
-        String bucket = config.store().bucket();
-        replacedConnectionCount.increment();
-        try {
-            var _ = executor.submit(() -> isAnswered(
-                    config.baseTimeout(),
-                    (client, timeout) -> client.headObject(request -> request.bucket(bucket)
-                            .key(key)
-                            .overrideConfiguration(timeout.toBuilder()
-                                    .putHeader("Connection", "close")
-                                    .build()))));
-        } catch (RejectedExecutionException _) {
-            // The client is closed, and so are its connections.
-        }
-    }
-
     private boolean isAnswered(Duration timeout, Call<?> probe) throws IOException {
         requestCount.increment();
         try {
@@ -256,11 +287,10 @@ final class S3CallExecutor implements AutoCloseable {
     }
 
     private <T> CompletableFuture<T> submitTask(
-            ExecutorService threads, String operation, String key, Callable<T> task) {
+            Executor threads, String operation, String key, long startNanos, Callable<T> task) {
         CompletableFuture<T> result = new CompletableFuture<>();
         requestCount.increment();
         Histogram duration = getCallDurations(operation);
-        long startNanos = System.nanoTime();
         try {
             threads.execute(() -> {
                 try {
@@ -292,9 +322,9 @@ final class S3CallExecutor implements AutoCloseable {
     }
 
     ObjectStoreException recordFailure(String operation, String key, Throwable failure) {
-        Reason reason = classifyFailure(failure);
+        Reason reason = S3Failures.classifyFailure(failure);
         String message = "%s failed (bucket=%s, key=%s, reason=%s): %s"
-                .formatted(operation, config.store().bucket(), key, reason, describeFailure(failure));
+                .formatted(operation, config.store().bucket(), key, reason, S3Failures.describeFailure(failure));
         errorCount.add(reason == Reason.NOT_SENT ? 0 : 1);
         if (reason == Reason.THROTTLED) {
             throttledCount.increment();
@@ -310,7 +340,7 @@ final class S3CallExecutor implements AutoCloseable {
     public void close() {
         executor.shutdownNow();
         coldExecutor.shutdownNow();
-        rangeClient.close();
+        List.of(downloadClient, uploadClient, pacedUploadClient).forEach(DirectClient::close);
         // An interrupt does not end a platform thread's read of a socket.
         closeClient();
         executor.close();
@@ -345,64 +375,5 @@ final class S3CallExecutor implements AutoCloseable {
         }
         return clientsBySocketTimeout.computeIfAbsent(
                 socketTimeout, _ -> S3Clients.createClient(config, signer, trustManagers, socketTimeout));
-    }
-
-    static Reason classifyFailure(Throwable failure) {
-        if (failure instanceof ObjectStoreException classified) {
-            return classified.getReason();
-        }
-        if (failure instanceof S3Exception response) {
-            return switch (response.statusCode()) {
-                case 404 -> classifyNotFound(response);
-                case 416 -> Reason.OBJECT_TOO_SHORT;
-                case 401, 403 ->
-                    getErrorCode(response).equals("RequestTimeTooSkewed") ? Reason.CLOCK_SKEWED : Reason.ACCESS_DENIED;
-                case 400 ->
-                    UNSUPPORTED_ERROR_CODES.contains(getErrorCode(response))
-                            ? Reason.UNSUPPORTED
-                            : classifyOther(response);
-                case 501 -> Reason.UNSUPPORTED;
-                case 429, 503 -> Reason.THROTTLED;
-                default -> classifyOther(response);
-            };
-        }
-        if (failure instanceof ApiCallTimeoutException || failure instanceof InterruptedIOException) {
-            return Reason.TIMED_OUT;
-        }
-        return failure.getCause() == null ? Reason.UNAVAILABLE : classifyFailure(failure.getCause());
-    }
-
-    private static Reason classifyOther(S3Exception response) {
-        return response.isThrottlingException() ? Reason.THROTTLED : Reason.UNAVAILABLE;
-    }
-
-    /** A 404 without S3's code for a missing key or upload may come from a proxy, and proves no absence. */
-    private static Reason classifyNotFound(S3Exception response) {
-        return switch (getErrorCode(response)) {
-            case "NoSuchKey", "NoSuchUpload" -> Reason.NOT_FOUND;
-            case "NoSuchBucket" -> Reason.BUCKET_NOT_FOUND;
-            default -> Reason.UNAVAILABLE;
-        };
-    }
-
-    static String getErrorCode(S3Exception response) {
-        return response.awsErrorDetails() == null
-                ? ""
-                : Objects.requireNonNullElse(response.awsErrorDetails().errorCode(), "");
-    }
-
-    private static String describeFailure(Throwable failure) {
-        if (failure instanceof SdkClientException && failure.getCause() instanceof SSLHandshakeException handshake) {
-            return "The TLS handshake failed; store.ca.file names a private certificate authority: "
-                    + handshake.getMessage();
-        }
-        if (failure instanceof S3Exception response && response.awsErrorDetails() != null) {
-            return "HTTP %d %s: %s"
-                    .formatted(
-                            response.statusCode(),
-                            response.awsErrorDetails().errorCode(),
-                            response.awsErrorDetails().errorMessage());
-        }
-        return Objects.requireNonNullElse(failure.getMessage(), failure.toString());
     }
 }

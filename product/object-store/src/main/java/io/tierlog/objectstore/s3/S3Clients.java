@@ -65,7 +65,7 @@ public final class S3Clients {
         S3ClientBuilder builder = S3Client.builder()
                 .credentialsProvider(config.credentialsProvider())
                 .httpClientBuilder(Apache5HttpClient.builder()
-                        .maxConnections(config.maxConnections() - config.getMaxRangeConnections())
+                        .maxConnections(config.getMaxSdkConnections())
                         .tlsTrustManagersProvider(trustManagers)
                         .connectionTimeout(CONNECT_TIMEOUT)
                         .connectionMaxIdleTime(MAX_CONNECTION_IDLE_TIME)

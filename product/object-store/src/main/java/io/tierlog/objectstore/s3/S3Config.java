@@ -60,9 +60,18 @@ public record S3Config(
         return new S3Config(store, credentialsProvider, timeout, maxConnections);
     }
 
-    /** Returns the part of {@code maxConnections} that belongs to the {@link RangeClient}. */
-    int getMaxRangeConnections() {
+    /** Returns the part of {@code maxConnections} that belongs to the {@link DirectClient} of the downloads. */
+    int getMaxDownloadConnections() {
         return maxConnections / 4;
+    }
+
+    /** Returns the part of {@code maxConnections} that belongs to each of the two {@link DirectClient}s of the uploads. */
+    int getMaxUploadConnections() {
+        return maxConnections / 16;
+    }
+
+    int getMaxSdkConnections() {
+        return maxConnections - getMaxDownloadConnections() - 2 * getMaxUploadConnections();
     }
 
     Duration getSocketTimeout() {

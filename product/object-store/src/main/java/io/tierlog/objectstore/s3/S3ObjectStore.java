@@ -2,7 +2,6 @@ package io.tierlog.objectstore.s3;
 
 import io.tierlog.common.Metrics;
 import io.tierlog.common.config.NodeConfig;
-import io.tierlog.common.format.Checksums;
 import io.tierlog.objectstore.ObjectStore;
 import io.tierlog.objectstore.ObjectStore.MultipartUpload;
 import io.tierlog.objectstore.ObjectStore.ObjectPage;
@@ -16,9 +15,10 @@ import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Base64;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -43,6 +43,7 @@ import software.amazon.awssdk.services.s3.model.S3Exception;
 public final class S3ObjectStore implements ObjectStore {
     private static final SdkPlugin NO_RETRIES =
             client -> client.overrideConfiguration(override -> override.retryStrategy(AwsRetryStrategy.doNotRetry()));
+    private static final String ENCRYPTION_HEADER = "x-amz-server-side-encryption";
     private static final int COPY_BUFFER_BYTES = 128 << 10;
 
     /** Some services copy the whole object while they complete a multipart upload. */
@@ -57,7 +58,7 @@ public final class S3ObjectStore implements ObjectStore {
     private final S3Config config;
     private final String bucket;
     private final S3CallExecutor executor;
-    private final SlowPutDetector slowPuts = new SlowPutDetector();
+    private final SlowPutDetector slowPuts;
     private final LongAdder uploadedBytes;
     private final LongAdder downloadedBytes;
 
@@ -65,6 +66,7 @@ public final class S3ObjectStore implements ObjectStore {
         this.config = config;
         bucket = config.store().bucket();
         executor = new S3CallExecutor(config, metrics);
+        slowPuts = new SlowPutDetector(metrics);
         uploadedBytes = metrics.createCounter("store_uploaded_bytes_total", "Bytes written to the object store.");
         downloadedBytes = metrics.createCounter("store_downloaded_bytes_total", "Bytes read from the object store.");
     }
@@ -76,7 +78,10 @@ public final class S3ObjectStore implements ObjectStore {
 
     /** As {@link #create(NodeConfig, Metrics)}, for a process that budgets its file descriptors. */
     public static S3ObjectStore create(NodeConfig nodeConfig, Metrics metrics, int maxConnections) {
-        return new S3ObjectStore(S3Config.createForNode(nodeConfig.store(), System.getenv(), maxConnections), metrics);
+        S3ObjectStore store =
+                new S3ObjectStore(S3Config.createForNode(nodeConfig.store(), System.getenv(), maxConnections), metrics);
+        store.executor.startThreads();
+        return store;
     }
 
     /** As {@link #create(NodeConfig, Metrics)}, for any bucket. */
@@ -92,12 +97,12 @@ public final class S3ObjectStore implements ObjectStore {
 
     @Override
     public CompletableFuture<Void> putObject(String key, ByteBuffer content, UploadPacer pacer) {
-        return writeObject(key, content.slice(), null, pacer).thenAccept(_ -> {});
+        return writeObject(key, content, false, pacer).thenAccept(_ -> {});
     }
 
     @Override
     public CompletableFuture<Boolean> putObjectIfAbsent(String key, ByteBuffer content) {
-        return writeObject(key, content.slice(), "*", UploadPacer.NONE);
+        return writeObject(key, content, true, UploadPacer.NONE);
     }
 
     @Override
@@ -123,21 +128,28 @@ public final class S3ObjectStore implements ObjectStore {
     @Override
     public CompletableFuture<UploadedPart> uploadPart(
             MultipartUpload upload, int partNumber, ByteBuffer content, UploadPacer pacer) {
-        ByteBuffer body = content.slice();
-        return executor.submitUpload("UploadPart", upload.key(), body.remaining(), (client, timeout) -> {
-            int checksum = Checksums.computeCrc32c(body.duplicate());
-            String entityTag = client.uploadPart(
-                            request -> request.bucket(bucket)
-                                    .key(upload.key())
-                                    .uploadId(upload.uploadId())
-                                    .partNumber(partNumber)
-                                    .checksumCRC32C(encodeChecksum(checksum))
-                                    .overrideConfiguration(timeout),
-                            createRequestBody(body, pacer))
-                    .eTag();
-            uploadedBytes.add(body.remaining());
-            return new UploadedPart(partNumber, requireField(entityTag, "ETag"), checksum);
-        });
+        BodyUpload part = new BodyUpload(
+                upload.key(),
+                content,
+                pacer,
+                request -> request.putRawQueryParameter("partNumber", Integer.toString(partNumber))
+                        .putRawQueryParameter("uploadId", upload.uploadId()),
+                null);
+        S3CallExecutor.Action sdkAction = (client, timeout) -> part.recordEntityTag(client.uploadPart(
+                        request -> request.bucket(bucket)
+                                .key(upload.key())
+                                .uploadId(upload.uploadId())
+                                .partNumber(partNumber)
+                                .checksumCRC32C(BodyUpload.encodeChecksum(part.getChecksum()))
+                                .overrideConfiguration(timeout),
+                        createRequestBody(part))
+                .eTag());
+        return executor.submitUpload("UploadPart", part, /* extendsTimeout= */ true, sdkAction)
+                .thenApply(_ -> {
+                    uploadedBytes.add(part.getTransferBytes());
+                    return new UploadedPart(
+                            partNumber, Objects.requireNonNull(part.findEntityTag()), part.getChecksum());
+                });
     }
 
     @Override
@@ -147,7 +159,7 @@ public final class S3ObjectStore implements ObjectStore {
                 .map(part -> CompletedPart.builder()
                         .partNumber(part.partNumber())
                         .eTag(part.entityTag())
-                        .checksumCRC32C(hasPartChecksums ? encodeChecksum(part.crc32c()) : null)
+                        .checksumCRC32C(hasPartChecksums ? BodyUpload.encodeChecksum(part.crc32c()) : null)
                         .build())
                 .toList();
         Duration callTimeout = config.baseTimeout().multipliedBy(COMPLETION_TIMEOUT_FACTOR);
@@ -162,7 +174,7 @@ public final class S3ObjectStore implements ObjectStore {
                         .eTag();
                 requireField(entityTag, "ETag");
             } catch (S3Exception failure) {
-                if (!S3CallExecutor.getErrorCode(failure).equals("NoSuchUpload")) {
+                if (!S3Failures.getErrorCode(failure).equals("NoSuchUpload")) {
                     throw failure;
                 }
                 // An upload's key is new, so an existing object is the result of an earlier completion. A repair reads
@@ -182,7 +194,7 @@ public final class S3ObjectStore implements ObjectStore {
                         .uploadId(upload.uploadId())
                         .overrideConfiguration(timeout));
             } catch (S3Exception failure) {
-                if (!S3CallExecutor.getErrorCode(failure).equals("NoSuchUpload")) {
+                if (!S3Failures.getErrorCode(failure).equals("NoSuchUpload")) {
                     throw failure;
                 }
             }
@@ -257,7 +269,7 @@ public final class S3ObjectStore implements ObjectStore {
                                 ? requireField(response.contentLength(), "Content-Length")
                                 : Long.parseLong(contentRange.substring(contentRange.indexOf('/') + 1)));
             } catch (S3Exception failure) {
-                return switch (S3CallExecutor.classifyFailure(failure)) {
+                return switch (S3Failures.classifyFailure(failure)) {
                     case NOT_FOUND -> OptionalLong.empty();
                     case OBJECT_TOO_SHORT -> OptionalLong.of(0);
                     default -> throw failure;
@@ -359,44 +371,48 @@ public final class S3ObjectStore implements ObjectStore {
 
     /** Returns false if the precondition {@code ifNoneMatch} failed. A 409 is a failure: no concurrent write has completed yet. */
     private CompletableFuture<Boolean> writeObject(
-            String key, ByteBuffer body, @Nullable String ifNoneMatch, UploadPacer pacer) {
-        S3CallExecutor.Call<Boolean> call = (client, timeout) -> {
+            String key, ByteBuffer content, boolean isConditional, UploadPacer pacer) {
+        String encryption = config.store().encryption();
+        BodyUpload upload = new BodyUpload(
+                key,
+                content,
+                pacer,
+                request ->
+                        Optional.ofNullable(encryption).ifPresent(value -> request.putHeader(ENCRYPTION_HEADER, value)),
+                isConditional ? slowPuts : null);
+        int sizeBytes = upload.getTransferBytes();
+        S3CallExecutor.Action sdkAction = (client, timeout) -> {
             // After a 412, MinIO closes the connection without a Connection: close header, which would fail a later
-            // call. Only probes, claims and seals expect a 412; tail objects are larger and keep their connection.
-            var override = ifNoneMatch == null || body.remaining() > MAX_CONTENDED_BODY_BYTES
-                    ? timeout
-                    : timeout.toBuilder().putHeader("Connection", "close").build();
-            long startNanos = System.nanoTime();
+            // call.
+            // Only probes, claims and seals expect a 412; tail objects are larger and keep their connection.
+            var override = isConditional && sizeBytes <= MAX_CONTENDED_BODY_BYTES
+                    ? timeout.toBuilder().putHeader("Connection", "close").build()
+                    : timeout;
             try {
-                var response = client.putObject(
-                        request -> request.bucket(bucket)
-                                .key(key)
-                                .ifNoneMatch(ifNoneMatch)
-                                .serverSideEncryption(config.store().encryption())
-                                .checksumCRC32C(encodeChecksum(Checksums.computeCrc32c(body.duplicate())))
-                                .overrideConfiguration(override),
-                        createRequestBody(body, pacer));
-                // The SDK reads no error from the body of a PUT response with status 200.
-                requireField(response.eTag(), "ETag");
+                upload.recordEntityTag(client.putObject(
+                                request -> request.bucket(bucket)
+                                        .key(key)
+                                        .ifNoneMatch(isConditional ? "*" : null)
+                                        .serverSideEncryption(encryption)
+                                        .checksumCRC32C(BodyUpload.encodeChecksum(upload.getChecksum()))
+                                        .overrideConfiguration(override),
+                                createRequestBody(upload))
+                        .eTag());
             } catch (S3Exception failure) {
-                if (ifNoneMatch != null && failure.statusCode() == 412) {
-                    return false;
+                if (!upload.isRefusal(failure.statusCode())) {
+                    throw failure;
                 }
-                throw failure;
             }
-            uploadedBytes.add(body.remaining());
-            if (ifNoneMatch != null
-                    && body.remaining() > MAX_CONTENDED_BODY_BYTES
-                    && slowPuts.recordPut(body.remaining(), System.nanoTime() - startNanos)) {
-                executor.closeLastConnection(key);
-            }
-            return true;
         };
-        // Acknowledgements and elections wait for the small conditional PUTs, so a lost one must not be awaited for
-        // longer.
-        return ifNoneMatch != null && body.remaining() < MIN_EXTENDED_CONDITIONAL_BYTES
-                ? executor.submitCall("PutObject", key, config.computeTimeout(body.remaining()), call)
-                : executor.submitUpload("PutObject", key, body.remaining(), call);
+        // Acknowledgements and elections wait for the small conditional PUTs, so the timeout of a lost one must not
+        // grow.
+        boolean extendsTimeout = !isConditional || sizeBytes >= MIN_EXTENDED_CONDITIONAL_BYTES;
+        return executor.submitUpload("PutObject", upload, extendsTimeout, sdkAction)
+                .thenApply(_ -> {
+                    boolean isWritten = upload.findEntityTag() != null;
+                    uploadedBytes.add(isWritten ? sizeBytes : 0);
+                    return isWritten;
+                });
     }
 
     private static void readRange(GetObjectResponse response, RangeDownload download, InputStream body)
@@ -423,16 +439,12 @@ public final class S3ObjectStore implements ObjectStore {
         }
     }
 
-    /** Streams from {@code body}; the SDK's own factory for buffers would copy all of it to the heap first. */
-    private static RequestBody createRequestBody(ByteBuffer body, UploadPacer pacer) {
+    /** Streams the body; the SDK's own factory for buffers would copy all of it to the heap first. */
+    private static RequestBody createRequestBody(BodyUpload upload) {
         return RequestBody.fromContentProvider(
-                () -> new PacedInputStream(body, pacer), body.remaining(), "application/octet-stream");
-    }
-
-    private static String encodeChecksum(int checksum) {
-        return Base64.getEncoder()
-                .encodeToString(
-                        ByteBuffer.allocate(Integer.BYTES).putInt(checksum).array());
+                () -> new PacedInputStream(upload.getBody(), upload.getPacer()),
+                upload.getTransferBytes(),
+                BodyUpload.CONTENT_TYPE);
     }
 
     private static <T> T requireField(@Nullable T value, String fieldName) throws IOException {

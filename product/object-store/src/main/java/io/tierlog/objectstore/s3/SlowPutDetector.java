@@ -1,6 +1,8 @@
 package io.tierlog.objectstore.s3;
 
+import io.tierlog.common.Metrics;
 import java.time.Duration;
+import java.util.concurrent.atomic.LongAdder;
 
 /**
  * Selects the PUTs whose connections are replaced: those that take several times the median of their size, which is about the slowest 1%
@@ -17,7 +19,14 @@ final class SlowPutDetector {
     /** By the number of leading zeros of the size; 0 without a sample. */
     private final double[] mediansNanos = new double[Integer.SIZE + 1];
 
+    private final LongAdder replacementCount;
     private int putCount;
+
+    SlowPutDetector(Metrics metrics) {
+        replacementCount = metrics.createCounter(
+                "store_replaced_connections_total",
+                "Connections to the object store that were closed after a slow PUT.");
+    }
 
     /** Records a successful PUT, and returns whether its connection should be replaced. */
     synchronized boolean recordPut(int sizeBytes, long durationNanos) {
@@ -31,6 +40,7 @@ final class SlowPutDetector {
             return false;
         }
         putCount = 0;
+        replacementCount.increment();
         return true;
     }
 }

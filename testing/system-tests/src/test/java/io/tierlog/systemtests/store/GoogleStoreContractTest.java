@@ -41,10 +41,10 @@ class GoogleStoreContractTest extends ObjectStoreContract {
     }
 
     @Test
-    void acceptsTheSignaturesOfTheRangeClient() {
+    void acceptsTheSignaturesOfTheDirectClient() {
         Metrics metrics = new Metrics();
         try (ObjectStore newStore = createStore("gcs", SECRET, metrics)) {
-            checkRangeClient(newStore, metrics);
+            checkDirectClient(newStore, metrics);
         }
     }
 

@@ -40,10 +40,10 @@ class MinioContractTest extends ObjectStoreContract {
     }
 
     @Test
-    void acceptsTheSignaturesOfTheRangeClient() {
+    void acceptsTheSignaturesOfTheDirectClient() {
         Metrics metrics = new Metrics();
         try (ObjectStore newStore = new S3ObjectStore(TestCluster.createS3Config(server.getEndpoint()), metrics)) {
-            checkRangeClient(newStore, metrics);
+            checkDirectClient(newStore, metrics);
         }
     }
 

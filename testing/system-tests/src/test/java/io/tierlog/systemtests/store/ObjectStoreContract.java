@@ -12,6 +12,7 @@ import io.tierlog.objectstore.ObjectStoreException;
 import io.tierlog.objectstore.ObjectStoreException.Reason;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
@@ -30,8 +31,8 @@ abstract class ObjectStoreContract {
         return future.join();
     }
 
-    /** Checks that a store that has made no call signs and sends every range but the first without the SDK. */
-    static void checkRangeClient(ObjectStore newStore, Metrics metrics) {
+    /** Checks that a store that has made no call signs and sends every range and every PUT but the first without the SDK. */
+    static void checkDirectClient(ObjectStore newStore, Metrics metrics) {
         byte[] content = createContent(700_000);
         for (String key : List.of("range/object", "range/a b+c=d%e&f/\u00e4")) {
             newStore.putObject(key, ByteBuffer.wrap(content)).join();
@@ -40,8 +41,19 @@ abstract class ObjectStoreContract {
                 newStore.getRange(key, position, destination).join();
                 assertThat(destination).isEqualTo(ByteBuffer.wrap(content, position, 600_000));
             }
+            assertThat(newStore.putObjectIfAbsent(key, ByteBuffer.allocate(0)).join())
+                    .isFalse();
+            newStore.deleteObjects(List.of(key)).join();
+            assertThat(newStore.putObjectIfAbsent(key, ByteBuffer.wrap(content)).join())
+                    .isTrue();
+            MultipartUpload upload = newStore.createMultipartUpload(key).join();
+            UploadedPart part = newStore.uploadPart(upload, 1, ByteBuffer.wrap(content, 0, 5), _ -> 0)
+                    .join();
+            newStore.completeMultipartUpload(upload, List.of(part)).join();
+            assertThat(newStore.getObject(key).join()).isEqualTo(Arrays.copyOf(content, 5));
             newStore.deleteObjects(List.of(key)).join();
         }
+        assertThat(metrics.getValue("store_sdk_upload_requests_total")).isEqualTo(1);
         assertThat(metrics.getValue("store_sdk_range_requests_total")).isEqualTo(1);
     }
 

@@ -56,7 +56,7 @@ class TlsStoreTest {
         }
         Metrics metrics = new Metrics();
         try (ObjectStore store = createStore(minio, authority.getAuthorityFile(), metrics)) {
-            ObjectStoreContract.checkRangeClient(store, metrics);
+            ObjectStoreContract.checkDirectClient(store, metrics);
         }
 
         assertThat(startCluster(minio, authority.getAuthorityFile(), "aes256")

@@ -37,31 +37,37 @@ import software.amazon.awssdk.http.TlsTrustManagersProvider;
 import software.amazon.awssdk.http.apache5.ProxyConfiguration;
 
 /**
- * Sends ranged GETs on a few event loops at cold priority. The SDK needs a thread for each, and several times the CPU time; see
- * journal/replay-cost.md. This client handles only success and overload, and declines the rest to the SDK. Thread-safe.
+ * Sends ranged GETs or PUTs on a few event loops of one priority. The SDK needs a thread for each, and several times the CPU time; see
+ * journal/direct-requests.md. This client handles only success and overload, and declines the rest to the SDK. Thread-safe.
  */
-final class RangeClient implements AutoCloseable {
+final class DirectClient implements AutoCloseable {
     private static final int READ_BUFFER_BYTES = 256 << 10;
     private static final int PROCESSORS_PER_LOOP = 4;
     private static final int MAX_LOOP_COUNT = 8;
 
-    private final RangeSigner signer;
+    private final String threadName;
+    private final Threads.Priority priority;
+    private final TemplateSigner signer;
     private final @Nullable TlsTrustManagersProvider trustManagers;
     private final Executor blockingExecutor;
     private final Semaphore connectionPermits;
-    private final Deque<RangeConnection> idleConnections = new ConcurrentLinkedDeque<>();
-    private final Map<RangeDownload, CompletableFuture<Boolean>> pendingResults = new ConcurrentHashMap<>();
+    private final Deque<DirectConnection> idleConnections = new ConcurrentLinkedDeque<>();
+    private final Map<DirectRequest, CompletableFuture<Boolean>> pendingResults = new ConcurrentHashMap<>();
     private final Object tlsLock = new Object();
     private @Nullable EventLoopGroup loops;
     private @Nullable SslContext tlsContext;
     private boolean isDisabled;
 
     /** {@code trustManagers} is null for the JVM's trusted authorities; {@code blockingExecutor} resolves the host name. */
-    RangeClient(
-            RangeSigner signer,
+    DirectClient(
+            String threadName,
+            Threads.Priority priority,
+            TemplateSigner signer,
             @Nullable TlsTrustManagersProvider trustManagers,
             Executor blockingExecutor,
             int maxConnectionCount) {
+        this.threadName = threadName;
+        this.priority = priority;
         this.signer = signer;
         this.trustManagers = trustManagers;
         this.blockingExecutor = blockingExecutor;
@@ -69,33 +75,33 @@ final class RangeClient implements AutoCloseable {
     }
 
     /**
-     * Completes with true when the target of {@code download} is filled, and with false if the SDK must send the request. After any
-     * outcome the client no longer touches the target.
+     * Completes with true when {@code request} has read its response, and with false if the SDK must send it. After any outcome the
+     * client no longer touches its buffers.
      */
-    CompletableFuture<Boolean> downloadRange(RangeDownload download, Duration timeout) {
-        EventLoopGroup group = signer.findEndpoint() == null ? null : startLoops();
+    CompletableFuture<Boolean> sendRequest(DirectRequest request, Duration timeout) {
+        EventLoopGroup group = signer.findEndpoint(request.getMethod()) == null ? null : startLoops();
         if (group == null) {
             return CompletableFuture.completedFuture(false);
         }
         CompletableFuture<Boolean> result = new CompletableFuture<>();
-        pendingResults.put(download, result);
-        result.whenComplete((_, _) -> pendingResults.remove(download));
+        pendingResults.put(request, result);
+        result.whenComplete((_, _) -> pendingResults.remove(request));
         // The last released connection goes first, so that the others expire.
-        RangeConnection connection = idleConnections.pollLast();
+        DirectConnection connection = idleConnections.pollLast();
         if (connection != null) {
             runStep(
                     connection.getChannel().eventLoop(),
                     result,
-                    () -> sendRequest(connection, download, timeout, result));
+                    () -> startExchange(connection, request, timeout, result));
         } else if (connectionPermits.tryAcquire()) {
-            runStep(blockingExecutor, result, () -> openConnection(group, download, timeout, result));
+            runStep(blockingExecutor, result, () -> openConnection(group, request, timeout, result));
         } else {
             result.complete(false);
         }
         return result;
     }
 
-    /** Closes the connections, and completes the pending downloads. */
+    /** Closes the connections, and completes the pending requests. */
     @Override
     public void close() {
         EventLoopGroup group;
@@ -109,17 +115,17 @@ final class RangeClient implements AutoCloseable {
         pendingResults.values().forEach(result -> result.complete(false));
     }
 
-    /** Returns null after {@link #close}, and if the SDK's settings name a proxy. */
-    private synchronized @Nullable EventLoopGroup startLoops() {
+    /** The threads inherit the priority of the first caller. Returns null after {@link #close}, and if the SDK's settings name a proxy. */
+    synchronized @Nullable EventLoopGroup startLoops() {
         if (loops == null && !isDisabled) {
             isDisabled = ProxyConfiguration.builder().build().host() != null;
         }
         if (loops == null && !isDisabled) {
             loops = new MultiThreadIoEventLoopGroup(
                     Math.clamp(Runtime.getRuntime().availableProcessors() / PROCESSORS_PER_LOOP, 1, MAX_LOOP_COUNT),
-                    new DefaultThreadFactory("store-download", /* daemon= */ true),
+                    new DefaultThreadFactory(threadName, /* daemon= */ true),
                     NettyTransport.createIoHandlerFactory());
-            loops.forEach(loop -> loop.execute(() -> ThreadPriorities.applyPriority(Threads.Priority.COLD)));
+            loops.forEach(loop -> loop.execute(() -> ThreadPriorities.applyPriority(priority)));
         }
         return isDisabled ? null : loops;
     }
@@ -133,10 +139,10 @@ final class RangeClient implements AutoCloseable {
         }
     }
 
-    private void sendRequest(
-            RangeConnection connection, RangeDownload download, Duration timeout, CompletableFuture<Boolean> result) {
+    private void startExchange(
+            DirectConnection connection, DirectRequest request, Duration timeout, CompletableFuture<Boolean> result) {
         try {
-            connection.sendRequest(signer.createRequest(download), download, timeout, result);
+            connection.sendRequest(signer.createRequest(request), request, timeout, result);
         } catch (RuntimeException failure) {
             connection.getChannel().close();
             result.completeExceptionally(failure);
@@ -144,10 +150,10 @@ final class RangeClient implements AutoCloseable {
     }
 
     private void openConnection(
-            EventLoopGroup group, RangeDownload download, Duration timeout, CompletableFuture<Boolean> result) {
+            EventLoopGroup group, DirectRequest request, Duration timeout, CompletableFuture<Boolean> result) {
         ChannelFuture connect;
         try {
-            connect = connectChannel(group, Objects.requireNonNull(signer.findEndpoint()));
+            connect = connectChannel(group, Objects.requireNonNull(signer.findEndpoint(request.getMethod())));
         } catch (SSLException | RuntimeException failure) {
             connectionPermits.release();
             result.completeExceptionally(failure);
@@ -159,13 +165,13 @@ final class RangeClient implements AutoCloseable {
                 result.complete(false);
                 return;
             }
-            RangeConnection connection = new RangeConnection(connect.channel(), idleConnections::addLast);
+            DirectConnection connection = new DirectConnection(connect.channel(), idleConnections::addLast);
             connect.channel().pipeline().addLast(connection);
             connect.channel().closeFuture().addListener(_ -> {
                 idleConnections.remove(connection);
                 connectionPermits.release();
             });
-            sendRequest(connection, download, timeout, result);
+            startExchange(connection, request, timeout, result);
         });
     }
 
