@@ -98,6 +98,16 @@ The host withheld nothing in the steps of this table. Cells have the consumer p9
 The third step of `large-batch` is worse than the fourth in two runs. The cause is unknown.
 Kafka passed 30,000 records/s of `gateway` once, and no higher rate. Earlier measurements gave it [up to 60,000](ingest-rates.md), so a ratio from these runs would be too favorable.
 
+## Ten minutes at 80% of the target
+
+Commit 05e4e1f9, one verified run of `stock` each, after 60 s of warm-up.
+
+| Store, records/s | Consumer p50 / p99, ms | Acknowledgement p99 | Intervals above 50 ms | Cores | Withheld CPUs |
+|---|---|---|---|---|---|
+| fixed, 88,000 | 20.5 / 26,477 | | 44 of 60 | 3.66 | 2.69 |
+| standard, 52,000 | 16.6 / 32.4 | 154 | 0 of 60 | 2.69 | |
+| express, 116,000 | 15.1 / 59.6 | 150 | 28 of 60 | 3.95 | 1.12 |
+
 ## The benchmark itself
 
 - **The generator is not the limit.** With `remote.ack.enable=false` on the old write path it offered 180,000 records/s of `stock`, and handled arrivals with a p99 delay of 0.6 ms.
