@@ -4,6 +4,8 @@ import io.tierlog.cli.support.ClientCommand;
 import io.tierlog.cli.support.TextTable;
 import io.tierlog.common.Units;
 import io.tierlog.metadata.BrokerRegistration;
+import io.tierlog.metadata.placement.BrokerLoad;
+import io.tierlog.metadata.placement.PlacementPlanner;
 import io.tierlog.server.operator.OperatorClient;
 import io.tierlog.server.operator.OperatorRequest;
 import io.tierlog.server.operator.PlacementDescription.BrokerPlacement;

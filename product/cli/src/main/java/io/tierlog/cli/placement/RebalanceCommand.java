@@ -1,5 +1,6 @@
 package io.tierlog.cli.placement;
 
+import io.tierlog.metadata.placement.PlacementPlanner;
 import io.tierlog.server.operator.OperatorClient;
 import java.util.List;
 import picocli.CommandLine.Command;

@@ -1,6 +1,6 @@
-package io.tierlog.cli.placement;
+package io.tierlog.metadata.placement;
 
-import io.tierlog.cli.placement.BrokerNode.Availability;
+import io.tierlog.metadata.placement.BrokerNode.Availability;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -13,7 +13,7 @@ import java.util.stream.IntStream;
  * Plans replica moves. It is deterministic, performs no I/O, and plans nothing more when it is given its own result. Rack
  * diversity outranks the peer limit, which outranks the balance. See {@code journal/rebalancing.md}.
  */
-final class PlacementPlanner {
+public final class PlacementPlanner {
     /** The number of peers above which a broker gains another only to correct a large imbalance. */
     static final int PEER_LIMIT = 12;
 

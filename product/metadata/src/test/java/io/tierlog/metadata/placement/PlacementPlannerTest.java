@@ -1,9 +1,8 @@
-package io.tierlog.cli.placement;
+package io.tierlog.metadata.placement;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
-import io.tierlog.cli.placement.BrokerNode.Availability;
 import io.tierlog.common.Endpoint;
 import io.tierlog.common.PartitionId;
 import io.tierlog.metadata.MetadataImage;
@@ -11,6 +10,7 @@ import io.tierlog.metadata.Topic;
 import io.tierlog.metadata.decision.DecisionInputs;
 import io.tierlog.metadata.decision.EntryBuilder;
 import io.tierlog.metadata.decision.LogReports;
+import io.tierlog.metadata.placement.BrokerNode.Availability;
 import io.tierlog.metadata.rpc.BrokerStart;
 import io.tierlog.metadata.rpc.ControllerRequest;
 import java.util.ArrayList;

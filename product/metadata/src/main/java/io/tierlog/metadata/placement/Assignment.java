@@ -1,4 +1,4 @@
-package io.tierlog.cli.placement;
+package io.tierlog.metadata.placement;
 
 import java.util.ArrayList;
 import java.util.Collection;

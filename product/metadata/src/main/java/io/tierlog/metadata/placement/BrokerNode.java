@@ -1,9 +1,9 @@
-package io.tierlog.cli.placement;
+package io.tierlog.metadata.placement;
 
 import org.jspecify.annotations.Nullable;
 
 /** One broker in the input of {@link PlacementPlanner}. */
-record BrokerNode(int brokerId, @Nullable String rack, int shardCount, Availability availability) {
+public record BrokerNode(int brokerId, @Nullable String rack, int shardCount, Availability availability) {
     /** What the planner may do with a broker. */
     public enum Availability {
         /** Gives and takes replicas. */

@@ -1,4 +1,4 @@
-package io.tierlog.cli.placement;
+package io.tierlog.metadata.placement;
 
 /**
  * The share of one broker in an assignment.
@@ -6,7 +6,7 @@ package io.tierlog.cli.placement;
  * @param leaderCount the partitions of which it is the preferred leader
  * @param peerCount the brokers with which it shares a partition
  */
-record BrokerLoad(
+public record BrokerLoad(
         int brokerId,
         int replicaCount,
         int leaderCount,

@@ -1,4 +1,4 @@
-package io.tierlog.cli.placement;
+package io.tierlog.metadata.placement;
 
 import static io.tierlog.metadata.ReplicaGroups.GROUP_SIZE;
 

@@ -1,0 +1,4 @@
+@NullMarked
+package io.tierlog.metadata.placement;
+
+import org.jspecify.annotations.NullMarked;
