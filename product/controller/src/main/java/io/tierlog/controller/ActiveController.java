@@ -19,6 +19,7 @@ import io.tierlog.metadata.decision.DecisionInputs;
 import io.tierlog.metadata.decision.EntryBuilder;
 import io.tierlog.metadata.decision.LogReports;
 import io.tierlog.metadata.decision.PartitionIndex;
+import io.tierlog.metadata.decision.PartitionRates;
 import io.tierlog.metadata.decision.ProgressTable;
 import io.tierlog.metadata.rpc.BrokerStart;
 import io.tierlog.metadata.rpc.ControllerRequest;
@@ -84,6 +85,7 @@ final class ActiveController implements BucketJobs.Host {
     private final ClusterClock clusterClock;
     private final BucketJobs.Factory bucketJobsFactory;
     private final DeltaHistory history;
+    private final ReplicaMover mover;
     private final Owner owner;
     private final long term;
     private final ControllerConfig config;
@@ -111,6 +113,7 @@ final class ActiveController implements BucketJobs.Host {
             RunningClock runningClock,
             ClusterClock clusterClock,
             DeltaHistory history,
+            ReplicaMover mover,
             BucketJobs.Factory bucketJobsFactory,
             EventLoop controllerLoop,
             Owner owner,
@@ -120,6 +123,7 @@ final class ActiveController implements BucketJobs.Host {
         this.clusterClock = clusterClock;
         this.bucketJobsFactory = bucketJobsFactory;
         this.history = history;
+        this.mover = mover;
         this.owner = owner;
         this.term = term;
         this.config = config;
@@ -130,6 +134,7 @@ final class ActiveController implements BucketJobs.Host {
         this.propagation = new PropagationBarrier(detector, runningClock, this::getImage);
         this.registrationGuard = new RegistrationGuard(config, detector, this::getImage, loop);
         this.surveys = new LogSurveys(detector, this::getImage, loop);
+        PartitionRates rates = new PartitionRates();
         this.proposals = new ProposalQueue(
                 log,
                 owner::getState,
@@ -143,6 +148,7 @@ final class ActiveController implements BucketJobs.Host {
                         detector::getStoreAccess,
                         logReports,
                         progress,
+                        rates,
                         new PartitionIndex(),
                         clusterClock::getMaxTimeMs,
                         this::computeMedianClockMs,
@@ -152,8 +158,8 @@ final class ActiveController implements BucketJobs.Host {
         this.electionRetries = new ElectionRetries(logReports, loop, proposals, detector);
         this.synchronizer = new SessionSynchronizer(
                 history, worker, config.snapshotChunkBytes(), environment.fatalErrorHandler(), loop);
-        this.periodicDecisions =
-                new PeriodicDecisions(config, runningClock, clusterClock, loop, proposals, detector, progress);
+        this.periodicDecisions = new PeriodicDecisions(
+                config, runningClock, clusterClock, loop, proposals, detector, progress, rates, mover);
     }
 
     void start() {
@@ -161,6 +167,7 @@ final class ActiveController implements BucketJobs.Host {
             detector.startInitialTimeout();
             readers.startInitialDelay();
             propagation.start();
+            mover.startLeadership(loop);
             periodicDecisions.start();
             electionRetries.scheduleRetry();
             releases.start();
@@ -172,6 +179,7 @@ final class ActiveController implements BucketJobs.Host {
 
     void stop() {
         loop.close();
+        mover.stopLeadership();
         listSessions().forEach(session -> session.close(false));
     }
 
@@ -184,7 +192,8 @@ final class ActiveController implements BucketJobs.Host {
                         getImage().generation(),
                         term,
                         getImage().featureLevel(),
-                        bucketJobs.getFailure());
+                        bucketJobs.getFailure(),
+                        mover.getStatus());
     }
 
     ControllerMessage.ClusterClocks readClocks() {
@@ -520,6 +529,7 @@ final class ActiveController implements BucketJobs.Host {
             }
             Object result = recentChanges.decideRequest(
                     entry.getImage(), request, () -> entry.decideRequest(request.request()));
+            mover.recordRequest(request.request());
             if (request.request() instanceof ControllerRequest.ResignLeadership) {
                 // Otherwise the partition would return to its preferred replica with the next tick.
                 periodicDecisions.recordBrokerChange();

@@ -58,6 +58,7 @@ public final class Controller {
     private final RunningClock runningClock;
     private final ClusterClock clusterClock;
     private final DeltaHistory history;
+    private final ReplicaMover mover;
     private final BucketJobs.Factory bucketJobsFactory;
     private final EventLoop loop;
     private final Events events = new Events();
@@ -81,6 +82,7 @@ public final class Controller {
         this.runningClock = new RunningClock(environment.clock());
         this.clusterClock = new ClusterClock(environment.clock());
         this.history = new DeltaHistory(config.deltaHistoryBytes());
+        this.mover = new ReplicaMover(environment, config);
         BucketMetrics bucketMetrics = BucketMetrics.register(environment.metrics());
         this.bucketJobsFactory = (scopedLoop, host) ->
                 new BucketJobs(environment, config.bucket(), scopedLoop, snapshotWorker, store, bucketMetrics, host);
@@ -188,6 +190,7 @@ public final class Controller {
                     runningClock,
                     clusterClock,
                     history,
+                    mover,
                     bucketJobsFactory,
                     loop,
                     events,
@@ -256,6 +259,7 @@ public final class Controller {
                 lastChangeTimeMs = newState.image().clusterTimeMs();
             }
             state = newState;
+            mover.followImage(newState.image(), delta == null);
             if (delta == null) {
                 history.resetHistory(newState.getIndex());
                 restartLeadership("a snapshot replaced the state");

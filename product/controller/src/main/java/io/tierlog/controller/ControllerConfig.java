@@ -2,6 +2,7 @@ package io.tierlog.controller;
 
 import io.tierlog.common.Endpoint;
 import io.tierlog.controller.bucket.BucketConfig;
+import io.tierlog.metadata.placement.MoveConfig;
 import java.time.Duration;
 
 /**
@@ -28,10 +29,12 @@ public record ControllerConfig(
         int snapshotChunkBytes,
         BucketConfig bucket,
         Duration deletionDelay,
-        boolean remoteAckDefault) {
+        boolean remoteAckDefault,
+        MoveConfig moves) {
+
     public static ControllerConfig createDefault(
-            Endpoint listenAddress, Duration deletionDelay, boolean remoteAckDefault) {
-        return createWithSizes(listenAddress, 1000, 16 << 20, 1 << 20, deletionDelay, remoteAckDefault);
+            Endpoint listenAddress, Duration deletionDelay, boolean remoteAckDefault, MoveConfig moves) {
+        return createWithSizes(listenAddress, 1000, 16 << 20, 1 << 20, deletionDelay, remoteAckDefault, moves);
     }
 
     /** Returns the default timeouts with other size limits. */
@@ -41,7 +44,8 @@ public record ControllerConfig(
             int deltaHistoryBytes,
             int snapshotChunkBytes,
             Duration deletionDelay,
-            boolean remoteAckDefault) {
+            boolean remoteAckDefault,
+            MoveConfig moves) {
         return new ControllerConfig(
                 listenAddress,
                 Duration.ofSeconds(1),
@@ -53,6 +57,7 @@ public record ControllerConfig(
                 snapshotChunkBytes,
                 BucketConfig.DEFAULT,
                 deletionDelay,
-                remoteAckDefault);
+                remoteAckDefault,
+                moves);
     }
 }

@@ -11,6 +11,7 @@ import io.tierlog.controller.raft.RaftConfig;
 import io.tierlog.controller.raft.RatisConsensusLog;
 import io.tierlog.metadata.MetadataImage;
 import io.tierlog.metadata.access.AccessPolicy;
+import io.tierlog.metadata.placement.MoveConfig;
 import io.tierlog.metadata.wire.AdmissionCheck;
 import io.tierlog.objectformat.MetadataListing;
 import io.tierlog.objectstore.ObjectStore;
@@ -59,7 +60,11 @@ public final class ControllerProcess implements AutoCloseable {
         this.controller = new Controller(
                 environment,
                 ControllerConfig.createDefault(
-                        config.listenAddress(), config.deletionDelay(), config.remoteAckDefault()),
+                        config.listenAddress(),
+                        config.deletionDelay(),
+                        config.remoteAckDefault(),
+                        new MoveConfig(
+                                config.autoRebalance(), config.replicaReplaceDelay(), MoveConfig.DEFAULT_SETTLE_TIME)),
                 log,
                 store);
     }

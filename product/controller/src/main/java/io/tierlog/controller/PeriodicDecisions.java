@@ -39,7 +39,8 @@ final class PeriodicDecisions {
     private final FailureDetector detector;
     private final ProgressTable progress;
     private final DemotionPolicy demotionPolicy = new DemotionPolicy();
-    private final PartitionRates rates = new PartitionRates();
+    private final PartitionRates rates;
+    private final ReplicaMover mover;
     private int loadMoveCreditTicks = LOAD_MOVE_BURST * TICKS_PER_LOAD_MOVE;
     private int ticksSinceLoadMove;
 
@@ -57,7 +58,9 @@ final class PeriodicDecisions {
             EventLoop loop,
             ProposalQueue proposals,
             FailureDetector detector,
-            ProgressTable progress) {
+            ProgressTable progress,
+            PartitionRates rates,
+            ReplicaMover mover) {
         this.config = config;
         this.runningClock = runningClock;
         this.clusterClock = clusterClock;
@@ -65,6 +68,8 @@ final class PeriodicDecisions {
         this.proposals = proposals;
         this.detector = detector;
         this.progress = progress;
+        this.rates = rates;
+        this.mover = mover;
         this.lastBrokerChangeNanos = runningClock.getRunningNanos();
     }
 
@@ -132,6 +137,7 @@ final class PeriodicDecisions {
         mayFindLoadMove |= rates.sampleProgress(entry.getImage(), progress);
         decideDemotions(entry);
         balanceLeaders(entry);
+        mover.decideMoves(entry);
     }
 
     private void replaceLeadersWithoutStore(EntryBuilder entry) {

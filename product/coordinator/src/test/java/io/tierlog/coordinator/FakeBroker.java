@@ -430,7 +430,8 @@ final class FakeBroker implements CoordinatorHost {
                 0,
                 List.of(),
                 null,
-                ReadAhead.INITIAL);
+                ReadAhead.INITIAL,
+                false);
     }
 
     private void storeTopic(String name, List<Partition> partitions) {

@@ -28,6 +28,7 @@ import org.jspecify.annotations.Nullable;
  *     copy. Nothing has been committed since, so a broker that starts with one of them is eligible again
  * @param recovery set while {@code partition recover} uploads the longest surviving log; no writable leader is elected then
  * @param readAhead read it with {@link #getReadAhead}
+ * @param pinned a client has chosen the replicas, so the controller moves none of them for balance
  */
 public record PartitionState(
         List<Integer> replicas,
@@ -46,7 +47,8 @@ public record PartitionState(
         int restoreReportCount,
         @AddedField List<ReplicaDirectory> suspendedDirectories,
         @AddedField @Nullable TailRecovery recovery,
-        @AddedField @Nullable ReadAhead readAhead) {
+        @AddedField @Nullable ReadAhead readAhead,
+        @AddedField boolean pinned) {
     public static final int NO_LEADER = -1;
 
     /** The number of low bits of a leader epoch that count elections; the bits above them hold the generation. */
@@ -89,6 +91,24 @@ public record PartitionState(
     /** Returns whether {@code brokerId} is the read-only leader that uploads its log for {@link #recovery}. */
     public boolean isUploadingForRecovery(int brokerId) {
         return recovery != null && recovery.brokerId() == brokerId && leaderId == brokerId;
+    }
+
+    /** Returns the replicas before the reassignment in progress. */
+    public List<Integer> getOriginalReplicas() {
+        return omitReplicas(addingReplicas);
+    }
+
+    /** Returns the replicas after the reassignment in progress. */
+    public List<Integer> getTargetReplicas() {
+        return omitReplicas(removingReplicas);
+    }
+
+    private List<Integer> omitReplicas(List<Integer> brokerIds) {
+        return brokerIds.isEmpty()
+                ? replicas
+                : replicas.stream()
+                        .filter(brokerId -> !brokerIds.contains(brokerId))
+                        .toList();
     }
 
     public boolean isReassigning() {

@@ -2,6 +2,7 @@ package io.tierlog.simulation;
 
 import io.tierlog.common.PartitionId;
 import io.tierlog.metadata.Partition;
+import io.tierlog.metadata.placement.MoveConfig;
 import io.tierlog.simulatedio.Simulation;
 import io.tierlog.simulation.client.InvariantChecker;
 import io.tierlog.simulation.client.TransactionWorkload;
@@ -102,6 +103,10 @@ public final class SeedRun {
         boolean remoteAck = incident == Incident.LOST_READ_AHEAD
                 || (simulation.getSeed() % 4 != 0 && incident != Incident.FULL_DISKS);
         cluster.getControllers().setRemoteAckDefault(remoteAck);
+        if (simulation.getSeed() % 2 == 0) {
+            // Many faults outlast these delays.
+            cluster.getControllers().setMoveConfig(new MoveConfig(true, Duration.ofMillis(500), Duration.ofSeconds(1)));
+        }
         if (simulation.getSeed() % 5 == 2) {
             RollingUpgrade.installPreviousRelease(cluster);
         }

@@ -181,7 +181,8 @@ final class SyntheticCatalog {
                 /* restoreReportCount= */ 0,
                 List.of(),
                 null,
-                ReadAhead.INITIAL);
+                ReadAhead.INITIAL,
+                false);
     }
 
     private RemoteLog writeChain(PartitionId partitionId) {

@@ -116,7 +116,7 @@ final class ControllerLink implements ConnectionHandler {
                             address, waitReason == null ? State.STANDBY : State.WAITING, null, waitReason);
         }
         return status instanceof ControllerMessage.Active active
-                ? new ControllerStatus(address, State.ACTIVE, null, active.bucketFailure())
+                ? new ControllerStatus(address, State.ACTIVE, null, active.bucketFailure(), active.moves())
                 : new ControllerStatus(address, State.UNREACHABLE, null, null);
     }
 

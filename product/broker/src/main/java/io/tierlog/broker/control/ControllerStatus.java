@@ -1,6 +1,7 @@
 package io.tierlog.broker.control;
 
 import io.tierlog.common.Endpoint;
+import io.tierlog.metadata.placement.MoveStatus;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -8,12 +9,18 @@ import org.jspecify.annotations.Nullable;
  *
  * @param haltReason set if {@code state} is {@link State#HALTED}
  * @param problem why it is {@link State#WAITING}, or why the active controller cannot use the bucket
+ * @param replicaMoves set if {@code state} is {@link State#ACTIVE}
  */
 public record ControllerStatus(
         Endpoint address,
         State state,
         @Nullable String haltReason,
-        @Nullable String problem) {
+        @Nullable String problem,
+        @Nullable MoveStatus replicaMoves) {
+    public ControllerStatus(Endpoint address, State state, @Nullable String haltReason, @Nullable String problem) {
+        this(address, state, haltReason, problem, null);
+    }
+
     /** What a controller last reported. */
     public enum State {
         ACTIVE,

@@ -142,6 +142,7 @@ public record ReaderView(MetadataImage clusterImage, List<ReaderRegistration> re
                 0,
                 List.of(),
                 null,
-                ReadAhead.INITIAL);
+                ReadAhead.INITIAL,
+                false);
     }
 }

@@ -202,7 +202,8 @@ public final class FakePartition implements ReadablePartition, Leadership {
                 0,
                 List.of(),
                 null,
-                ReadAhead.INITIAL);
+                ReadAhead.INITIAL,
+                false);
     }
 
     @Override

@@ -71,7 +71,8 @@ class ReaderViewTest {
                 0,
                 List.of(),
                 null,
-                ReadAhead.INITIAL);
+                ReadAhead.INITIAL,
+                false);
         Topic topic = new Topic(
                 TOPIC_ID,
                 "events",

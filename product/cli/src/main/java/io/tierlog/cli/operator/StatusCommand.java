@@ -7,6 +7,7 @@ import io.tierlog.cli.support.CommandException;
 import io.tierlog.cli.support.TextTable;
 import io.tierlog.common.Units;
 import io.tierlog.metadata.PartitionHealth;
+import io.tierlog.metadata.placement.MoveStatus;
 import io.tierlog.server.operator.PendingDeletionSummary;
 import io.tierlog.server.status.ClockStatus;
 import io.tierlog.server.status.ClusterStatus;
@@ -52,6 +53,7 @@ public final class StatusCommand extends ClientCommand {
                 .formatted(status.clusterId(), status.generation(), formatHealth(status)));
         text.append(formatControllers(status.controllers()))
                 .append(formatSummary(status))
+                .append(formatMoves(status.controllers()))
                 .append(formatRecoveryPoint(status.brokers()))
                 .append(formatClocks(status.clocks()))
                 .append(formatProblems(status.problems()))
@@ -101,6 +103,20 @@ public final class StatusCommand extends ClientCommand {
                 .map(controller ->
                         controller.address() + " " + controller.state().name().toLowerCase(Locale.ROOT))
                 .collect(Collectors.joining(", ", "Controllers: ", "\n"));
+    }
+
+    private static String formatMoves(List<ControllerStatus> controllers) {
+        return controllers.stream()
+                .map(ControllerStatus::replicaMoves)
+                .filter(Objects::nonNull)
+                .filter(moves -> !moves.equals(MoveStatus.IDLE))
+                .findFirst()
+                .map(moves -> "Replica moves: %d running, %d planned%s\n"
+                        .formatted(
+                                moves.runningCount(),
+                                moves.plannedCount(),
+                                moves.activity().isEmpty() ? "" : "; " + moves.activity()))
+                .orElse("");
     }
 
     private static String formatRecoveryPoint(List<ClusterStatus.Broker> brokers) {

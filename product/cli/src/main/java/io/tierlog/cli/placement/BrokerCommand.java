@@ -14,7 +14,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.ExecutionException;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -112,7 +111,7 @@ public final class BrokerCommand {
         int replacementId;
 
         @Override
-        protected void runCommand() throws IOException, InterruptedException, ExecutionException {
+        protected void runCommand() throws IOException, InterruptedException {
             checkUsage(
                     option.brokerId != replacementId,
                     "--with must differ from --broker; a broker that starts with the same id and an empty disk replaces itself");
@@ -158,7 +157,7 @@ public final class BrokerCommand {
             createOperatorClient().sendRequest(new OperatorRequest.SetBrokerDrained(option.brokerId, false));
             printResult(
                     Map.of("brokerId", option.brokerId),
-                    "Broker %d gets new partitions again; 'tierlog partition rebalance' gives it its share of the existing ones."
+                    "Broker %d gets new partitions again. The controller, or 'tierlog partition rebalance', gives it its share of the existing ones."
                             .formatted(option.brokerId));
         }
     }

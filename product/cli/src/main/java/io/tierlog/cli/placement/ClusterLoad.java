@@ -6,6 +6,7 @@ import io.tierlog.metadata.BrokerRegistration;
 import io.tierlog.metadata.placement.BrokerNode;
 import io.tierlog.metadata.placement.PartitionLoad;
 import io.tierlog.metadata.placement.PlacementPlanner;
+import io.tierlog.metadata.rpc.ControllerRequest.IngestRate;
 import io.tierlog.runtime.system.ParallelCalls;
 import io.tierlog.server.operator.BrokerDescription;
 import io.tierlog.server.operator.OperatorClient;
@@ -21,9 +22,12 @@ import java.util.Map;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
-/** The committed assignments joined with the replica sizes that the running brokers report. */
-record ClusterLoad(PlacementDescription placement, Map<Integer, Map<PartitionId, ReplicaStatus>> replicasByBroker) {
-    /** Fails if a running broker does not answer, since a plan without its rates would take its partitions for idle. */
+/** The committed assignments joined with the controller's rates and the replica sizes that the running brokers report. */
+record ClusterLoad(
+        PlacementDescription placement,
+        Map<PartitionId, Double> rates,
+        Map<Integer, Map<PartitionId, ReplicaStatus>> replicasByBroker) {
+    /** Fails if a running broker does not answer, since a plan would give it replicas. */
     static ClusterLoad fetchLoad(OperatorClient client) throws IOException, InterruptedException {
         PlacementDescription placement = client.sendRequest(new OperatorRequest.DescribePlacement());
         List<BrokerPlacement> activeBrokers =
@@ -33,7 +37,9 @@ record ClusterLoad(PlacementDescription placement, Map<Integer, Map<PartitionId,
                 activeBrokers, broker -> client.sendRequest(broker.address(), new OperatorRequest.DescribeBroker()))) {
             replicasByBroker.put(broker.brokerId(), indexReplicas(broker));
         }
-        return new ClusterLoad(placement, replicasByBroker);
+        Map<PartitionId, Double> rates = client.sendRequest(new OperatorRequest.DescribeRates()).partitions().stream()
+                .collect(Collectors.toMap(IngestRate::partitionId, IngestRate::bytesPerSecond));
+        return new ClusterLoad(placement, rates, replicasByBroker);
     }
 
     static Map<PartitionId, ReplicaStatus> indexReplicas(BrokerDescription broker) {
@@ -60,7 +66,9 @@ record ClusterLoad(PlacementDescription placement, Map<Integer, Map<PartitionId,
                         .toList(),
                 placement.partitions().stream()
                         .map(partition -> new PartitionLoad(
-                                partition.partitionId(), selectReplicas(partition), computeRate(partition)))
+                                partition.partitionId(),
+                                selectReplicas(partition),
+                                rates.getOrDefault(partition.partitionId(), 0.0)))
                         .toList());
     }
 
@@ -85,13 +93,6 @@ record ClusterLoad(PlacementDescription placement, Map<Integer, Map<PartitionId,
                                 || partition.originalReplicas().contains(id))
                 ? partition.targetReplicas()
                 : partition.originalReplicas();
-    }
-
-    private double computeRate(PartitionPlacement partition) {
-        ReplicaStatus leader = findLeaderReplica(partition);
-        return (partition.uploadedBytes() + (leader == null ? 0 : leader.backlogBytes()))
-                * 1000.0
-                / partition.windowMs();
     }
 
     private long getCopyBytes(PartitionPlacement partition) {

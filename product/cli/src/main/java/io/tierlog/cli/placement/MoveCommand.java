@@ -12,10 +12,8 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
-import java.util.concurrent.ExecutionException;
 import java.util.function.Function;
 import java.util.stream.Collectors;
-import org.apache.kafka.clients.admin.Admin;
 import picocli.CommandLine.Option;
 
 /** A command that plans replica moves and runs them. */
@@ -56,11 +54,15 @@ abstract class MoveCommand extends ClientCommand {
     abstract String completeCommand(OperatorClient client) throws IOException;
 
     @Override
-    protected void runCommand() throws IOException, InterruptedException, ExecutionException {
+    protected void runCommand() throws IOException, InterruptedException {
         checkUsage(maxMovesPerBroker >= 1, "--max-moves-per-broker must be at least 1, but is " + maxMovesPerBroker);
         checkUsage(
                 stallTimeoutSeconds >= 5, "--stall-timeout-seconds must be at least 5, but is " + stallTimeoutSeconds);
         OperatorClient client = createOperatorClient();
+        if (!dryRun) {
+            // Otherwise the controller could move a partition between the plan and its first step.
+            client.sendRequest(new OperatorRequest.MoveReplicas(List.of()));
+        }
         ClusterLoad load = ClusterLoad.fetchLoad(client);
         PlacementPlanner planner = createPlan(load);
         if (!dryRun && !listDrainedBrokers().isEmpty()) {
@@ -91,10 +93,8 @@ abstract class MoveCommand extends ClientCommand {
             printResult(result, formatMoves(result) + formatLoads(result) + "\nWould reassign " + formatTotals(result));
             return;
         }
-        try (Admin admin = createAdmin()) {
-            new MoveExecutor(client, admin, this::printMessage, moves, maxMovesPerBroker)
-                    .runMoves(Duration.ofSeconds(stallTimeoutSeconds));
-        }
+        new MoveExecutor(client, this::printMessage, moves, maxMovesPerBroker)
+                .runMoves(Duration.ofSeconds(stallTimeoutSeconds));
         printResult(
                 result, formatLoads(result) + "\nReassigned " + formatTotals(result) + " " + completeCommand(client));
     }

@@ -15,14 +15,8 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
-import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import java.util.stream.Collectors;
-import org.apache.kafka.clients.admin.Admin;
-import org.apache.kafka.clients.admin.NewPartitionReassignment;
-import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.RetriableException;
 
 /** Runs moves on a cluster and reports their progress. The cluster completes a started move without this process. */
@@ -32,7 +26,6 @@ final class MoveExecutor {
     private static final int MAX_LISTED_MOVES = 10;
 
     private final OperatorClient client;
-    private final Admin admin;
     private final Consumer<String> messageSink;
     private final List<Move> moves;
     private final MoveSchedule schedule;
@@ -42,10 +35,8 @@ final class MoveExecutor {
     private long maxCopiedBytes;
     private int minRemainingCount;
 
-    MoveExecutor(
-            OperatorClient client, Admin admin, Consumer<String> messageSink, List<Move> moves, int maxMovesPerBroker) {
+    MoveExecutor(OperatorClient client, Consumer<String> messageSink, List<Move> moves, int maxMovesPerBroker) {
         this.client = client;
-        this.admin = admin;
         this.messageSink = messageSink;
         this.moves = moves;
         this.schedule = new MoveSchedule(moves, maxMovesPerBroker);
@@ -57,14 +48,14 @@ final class MoveExecutor {
     }
 
     /** Returns when every move is complete, and fails after {@code stallTimeout} without a copied byte or a completed move. */
-    void runMoves(Duration stallTimeout) throws InterruptedException, ExecutionException {
+    void runMoves(Duration stallTimeout) throws InterruptedException {
         while (true) {
             try {
                 runStep();
-            } catch (IOException | RequestException failure) {
+            } catch (IOException failure) {
                 reportRetry(failure);
-            } catch (ExecutionException failure) {
-                if (!(failure.getCause() instanceof RetriableException)) {
+            } catch (RequestException failure) {
+                if (!(failure.getError().exception() instanceof RetriableException)) {
                     throw failure;
                 }
                 reportRetry(failure);
@@ -88,19 +79,12 @@ final class MoveExecutor {
         }
     }
 
-    private void runStep() throws IOException, InterruptedException, ExecutionException {
+    private void runStep() throws IOException, InterruptedException {
         PlacementDescription placement = client.sendRequest(new OperatorRequest.DescribePlacement());
         MoveSchedule.Step step = schedule.advanceSchedule(placement);
-        if (!step.startingMoves().isEmpty()) {
-            admin.alterPartitionReassignments(step.startingMoves().stream()
-                            .collect(Collectors.toMap(
-                                    move -> new TopicPartition(
-                                            move.partition().topic(),
-                                            move.getPartitionId().index()),
-                                    move -> Optional.of(new NewPartitionReassignment(move.targetReplicas())))))
-                    .all()
-                    .get();
-        }
+        client.sendRequest(new OperatorRequest.MoveReplicas(step.startingMoves().stream()
+                .map(move -> new OperatorRequest.MoveReplicas.Target(move.getPartitionId(), move.targetReplicas()))
+                .toList()));
         if (schedule.getRemainingMoves().isEmpty() || System.nanoTime() - lastReportNanos >= REPORT_INTERVAL_NANOS) {
             reportProgress(placement, step);
         }

@@ -3,6 +3,7 @@ package io.tierlog.cli.placement;
 import io.tierlog.cli.support.CommandException;
 import io.tierlog.common.PartitionId;
 import io.tierlog.metadata.PartitionState;
+import io.tierlog.server.operator.OperatorRequest;
 import io.tierlog.server.operator.PlacementDescription;
 import io.tierlog.server.operator.PlacementDescription.PartitionPlacement;
 import java.util.ArrayList;
@@ -14,8 +15,6 @@ import java.util.Objects;
 
 /** Decides which moves start next. It keeps only the unfinished moves; all other state comes from the cluster. No I/O. */
 final class MoveSchedule {
-    /** Each change of a preferred leader makes clients reconnect, and each step is one request. */
-    private static final int MAX_STARTS_PER_STEP = 64;
 
     /** The moves that are copying, and those to start now. */
     record Step(List<Move> runningMoves, List<Move> startingMoves) {}
@@ -59,7 +58,7 @@ final class MoveSchedule {
                 throw new CommandException("Another client has reassigned %s to %s meanwhile; run the command again"
                         .formatted(move.formatName(), partition.targetReplicas()));
             } else if (partition.writableLeaderId() != PartitionState.NO_LEADER) {
-                // A deletion and an undelete change the topic's name, which the request needs.
+                // A deletion and an undelete change the topic's name, which messages show.
                 waitingMoves.add(new Move(partition, move.targetReplicas(), move.bytesPerReplica()));
             }
         }
@@ -67,7 +66,7 @@ final class MoveSchedule {
         for (Move move : waitingMoves) {
             List<Integer> brokerIds =
                     listInvolvedBrokers(move, Objects.requireNonNull(partitions.get(move.getPartitionId())));
-            if (startingMoves.size() < MAX_STARTS_PER_STEP
+            if (startingMoves.size() < OperatorRequest.MoveReplicas.MAX_MOVE_COUNT
                     && brokerIds.stream().allMatch(id -> moveCounts.getOrDefault(id, 0) < maxMovesPerBroker)) {
                 startingMoves.add(move);
                 brokerIds.forEach(id -> moveCounts.merge(id, 1, Integer::sum));

@@ -77,7 +77,7 @@ class MoveScheduleTest {
     @Test
     void startsAMoveUnderTheCurrentNameOfItsTopic() {
         PartitionId partitionId = partitions.getFirst().partitionId();
-        partitions.set(0, new PartitionPlacement("undeleted", partitionId, false, SOURCE, SOURCE, false, 1, 0, 1));
+        partitions.set(0, new PartitionPlacement("undeleted", partitionId, false, SOURCE, SOURCE, false, 1));
 
         assertThat(advanceSchedule().startingMoves().getFirst().formatName()).isEqualTo("undeleted-0");
     }
@@ -104,8 +104,6 @@ class MoveScheduleTest {
                 originalReplicas,
                 targetReplicas,
                 !originalReplicas.equals(targetReplicas),
-                leaderId,
-                0,
-                1000);
+                leaderId);
     }
 }

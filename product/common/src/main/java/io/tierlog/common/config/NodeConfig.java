@@ -29,6 +29,7 @@ import org.jspecify.annotations.Nullable;
  * @param external null without a second client listener, and for a controller
  * @param replication unused by a controller
  * @param localCapacityBytes {@link Long#MAX_VALUE} if only the file system limits the local data
+ * @param replicaReplaceDelay null if the controller replaces no replica
  */
 public record NodeConfig(
         Role role,
@@ -53,7 +54,9 @@ public record NodeConfig(
         boolean remoteAckDefault,
         Duration offsetsRetention,
         Duration maxTransactionTimeout,
-        boolean autoCreateTopics) {
+        boolean autoCreateTopics,
+        boolean autoRebalance,
+        @Nullable Duration replicaReplaceDelay) {
     private static final Endpoint DEFAULT_BROKER_ADDRESS = new Endpoint("127.0.0.1", 9092);
     private static final int MAX_DEFAULT_SHARD_COUNT = 8;
     private static final int MAX_READER_ID = 999_999;
@@ -197,6 +200,7 @@ public record NodeConfig(
         }
         Endpoint listenAddress = Settings.LISTEN_ADDRESS.findValue(values).orElse(defaultAddress);
         int port = listenAddress.port();
+        Duration replaceDelay = Settings.REPLICA_REPLACE_DELAY.findValue(values).orElse(Duration.ofMinutes(15));
         NodeConfig config = new NodeConfig(
                 role,
                 nodeId,
@@ -227,7 +231,9 @@ public record NodeConfig(
                 parseRemoteAckDefault(values),
                 Settings.OFFSETS_RETENTION.findValue(values).orElse(Duration.ofDays(400)),
                 Settings.MAX_TRANSACTION_TIMEOUT.findValue(values).orElse(Duration.ofHours(1)),
-                Settings.AUTO_CREATE_TOPICS.findValue(values).orElse(false));
+                Settings.AUTO_CREATE_TOPICS.findValue(values).orElse(false),
+                Settings.AUTO_REBALANCE.findValue(values).orElse(true),
+                replaceDelay.isNegative() ? null : replaceDelay);
         config.validateAddresses();
         return config;
     }
@@ -289,7 +295,9 @@ public record NodeConfig(
                 remoteAckDefault,
                 offsetsRetention,
                 maxTransactionTimeout,
-                autoCreateTopics);
+                autoCreateTopics,
+                autoRebalance,
+                replicaReplaceDelay);
     }
 
     private static @Nullable BucketMetadata parseBucketMetadata(Map<String, String> values) {

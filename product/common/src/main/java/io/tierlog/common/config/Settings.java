@@ -63,6 +63,11 @@ final class Settings {
     static final Setting<Duration> DELETION_DELAY = new Setting<>(
             "deletion.delay.ms",
             value -> Duration.ofMillis(value.equals("0") ? 0 : parsePositiveNumber(value, Long.MAX_VALUE / 1_000_000)));
+    static final Setting<Boolean> AUTO_REBALANCE = new Setting<>("auto.rebalance.enable", Settings::parseBoolean);
+    static final Setting<Duration> REPLICA_REPLACE_DELAY = new Setting<>(
+            "replica.replace.delay.ms",
+            value -> Duration.ofMillis(
+                    value.equals("-1") ? -1 : parsePositiveNumber(value, Long.MAX_VALUE / 1_000_000)));
     static final Setting<Boolean> REMOTE_ACK_DEFAULT =
             new Setting<>("default.remote.ack.enable", Settings::parseBoolean);
     static final Setting<Long> SCRUB_BYTES_PER_SECOND = new Setting<>(
@@ -123,6 +128,8 @@ final class Settings {
             SHARD_COUNT,
             PRODUCER_ID_EXPIRATION,
             DELETION_DELAY,
+            AUTO_REBALANCE,
+            REPLICA_REPLACE_DELAY,
             REMOTE_ACK_DEFAULT,
             MAX_TRANSACTION_TIMEOUT,
             OFFSETS_RETENTION);

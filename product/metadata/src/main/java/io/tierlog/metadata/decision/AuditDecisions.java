@@ -30,6 +30,11 @@ final class AuditDecisions {
         this.entry = entry;
     }
 
+    /** The controller's own moves leave the remaining capacity to operators. */
+    static boolean hasCapacityForMoves(MetadataImage image) {
+        return image.auditLog().sizeBytes() < MAX_BYTES_FOR_DELETE_RECORDS;
+    }
+
     /** Decides the request of {@code attributed} with {@code decision}, and records what it changed. */
     Object decideRequest(ControllerRequest.Attributed<?> attributed, Function<ControllerRequest<?>, Object> decision) {
         ControllerRequest<?> request = attributed.request();

@@ -94,13 +94,7 @@ final class ChangeDescriber {
                         advance.partitionId(),
                         partition -> "startOffset=" + partition.remoteLog().logStartOffset());
             case ControllerRequest.ReassignPartition reassign ->
-                addPartitionChange(
-                        operation,
-                        reassign.partitionId(),
-                        partition -> "replicas="
-                                + BrokerIds.removeIds(
-                                        partition.state().replicas(),
-                                        partition.state().removingReplicas()));
+                describeReassignment(operation, reassign.partitionId());
             case ControllerRequest.ElectPreferredLeader elect ->
                 addPartitionChange(
                         operation,
@@ -229,6 +223,14 @@ final class ChangeDescriber {
             Hold hold = Objects.requireNonNull(image.getTopic(topicId)).findHold(holdName);
             return hold == null ? "" : "hold=%s, from=%s".formatted(hold.name(), hold.position());
         });
+    }
+
+    List<AuditAction> describeReassignment(String operation, PartitionId partitionId) {
+        addPartitionChange(
+                operation,
+                partitionId,
+                partition -> "replicas=" + partition.state().getTargetReplicas());
+        return actions;
     }
 
     private void addPartitionChange(String operation, PartitionId partitionId, Function<Partition, String> formatter) {

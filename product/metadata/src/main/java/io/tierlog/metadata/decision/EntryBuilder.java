@@ -12,6 +12,8 @@ import io.tierlog.metadata.MetadataRecord;
 import io.tierlog.metadata.RemoteSegment;
 import io.tierlog.metadata.access.AuditAction;
 import io.tierlog.metadata.access.Requester;
+import io.tierlog.metadata.placement.MovePlan;
+import io.tierlog.metadata.placement.MoveReason;
 import io.tierlog.metadata.rpc.BrokerStart;
 import io.tierlog.metadata.rpc.ControllerRequest;
 import io.tierlog.metadata.rpc.ControllerRequest.ProducerIdBlock;
@@ -252,6 +254,18 @@ public final class EntryBuilder {
         recovery.confirmSnapshot(snapshotIndex);
     }
 
+    PendingEntry getPendingEntry() {
+        return entry;
+    }
+
+    /** Starts a reassignment of {@link AutomaticMoves}, and records it in the audit log. */
+    void startAutomaticMove(MovePlan.Move move, MoveReason reason, Requester requester) {
+        MetadataImage previousImage = getImage();
+        replicaSets.reassignPartition(move.partitionId(), move.targetReplicas());
+        audit.recordActions(new ChangeDescriber(requester, previousImage, getImage())
+                .describeReassignment(reason.getAuditOperation(), move.partitionId()));
+    }
+
     private Object dispatchRequest(ControllerRequest<?> request) {
         switch (request) {
             case ControllerRequest.Attributed<?> attributed -> {
@@ -283,7 +297,9 @@ public final class EntryBuilder {
             case ControllerRequest.DiscardTail discard -> {
                 return new DiscardDecisions(entry, elections).discardTail(discard);
             }
-            case ControllerRequest.ReadBarrier _, ControllerRequest.ConfirmSnapshot _ -> {}
+            case ControllerRequest.ReadBarrier _,
+                    ControllerRequest.ConfirmSnapshot _,
+                    ControllerRequest.DeferMoves _ -> {}
             case ControllerRequest.DescribeCopies describe -> {
                 return recovery.describeCopies(describe.partitionId());
             }
@@ -300,7 +316,10 @@ public final class EntryBuilder {
             case ControllerRequest.ReserveOffsets reserve -> OffsetReservations.reserveOffsets(entry, reserve);
             case ControllerRequest.AlterPartition alter -> replicaSets.alterPartition(alter);
             case ControllerRequest.ReassignPartition reassign ->
-                replicaSets.reassignPartition(reassign.partitionId(), reassign.targetReplicas());
+                replicaSets.reassignPartition(reassign.partitionId(), reassign.targetReplicas(), !reassign.planned());
+            case ControllerRequest.DescribeRates _ -> {
+                return entry.getInputs().rates().describeRates();
+            }
             case ControllerRequest.SetBrokerDrained drain -> brokers.setDrained(drain.brokerId(), drain.drained());
             case ControllerRequest.UnregisterBroker removal -> brokers.unregisterBroker(removal.brokerId());
             case ControllerRequest.WithdrawReplica withdrawal -> elections.withdrawReplica(withdrawal);

@@ -41,6 +41,7 @@ final class PartitionChange {
     private List<ReplicaDirectory> suspendedDirectories;
     private @Nullable TailRecovery recovery;
     private ReadAhead readAhead;
+    private boolean pinned;
 
     PartitionChange(PartitionId partitionId, Partition partition) {
         this.partitionId = partitionId;
@@ -62,6 +63,7 @@ final class PartitionChange {
         suspendedDirectories = state.suspendedDirectories();
         recovery = state.recovery();
         readAhead = state.getReadAhead();
+        pinned = state.pinned();
     }
 
     PartitionId getPartitionId() {
@@ -158,6 +160,7 @@ final class PartitionChange {
         suspendedDirectories = state.suspendedDirectories();
         minIsrSize = state.minIsrSize();
         restoreReportCount = state.restoreReportCount();
+        pinned = state.pinned();
     }
 
     /** Elects an ISR member, or, if the ISR is empty, a replica that becomes its only member. */
@@ -261,6 +264,10 @@ final class PartitionChange {
         }
     }
 
+    void setPinned(boolean isPinned) {
+        pinned = isPinned;
+    }
+
     private void setLeader(int brokerId, boolean isReadOnly) {
         leaderId = brokerId;
         readOnly = isReadOnly;
@@ -296,6 +303,7 @@ final class PartitionChange {
                 restoreReportCount,
                 suspendedDirectories,
                 recovery,
-                readAhead);
+                readAhead,
+                pinned);
     }
 }

@@ -20,6 +20,8 @@ public final class PartitionIndex {
     private final NavigableSet<PartitionId> withoutWritableLeader = new TreeSet<>();
     private final NavigableSet<PartitionId> withNonPreferredLeader = new TreeSet<>();
     private final NavigableSet<PartitionId> withHiddenRanges = new TreeSet<>();
+    private final NavigableSet<PartitionId> reassigning = new TreeSet<>();
+    private final Map<Integer, Integer> replicaCounts = new HashMap<>();
     private final Map<Integer, Integer> leaderCounts = new HashMap<>();
     private final Map<Integer, Integer> preferredCounts = new HashMap<>();
     private Map<UUID, Topic> topics = Map.of();
@@ -70,6 +72,18 @@ public final class PartitionIndex {
         return List.copyOf(withHiddenRanges);
     }
 
+    List<PartitionId> listReassigning() {
+        return List.copyOf(reassigning);
+    }
+
+    int countReassigning() {
+        return reassigning.size();
+    }
+
+    int getReplicaCount(int brokerId) {
+        return replicaCounts.getOrDefault(brokerId, 0);
+    }
+
     /** Returns the number of partitions that each broker leads, in a new map. */
     Map<Integer, Integer> copyLeaderCounts() {
         return new HashMap<>(leaderCounts);
@@ -89,6 +103,9 @@ public final class PartitionIndex {
         } else if (state.leaderId() != preferredId && state.isr().contains(preferredId)) {
             withNonPreferredLeader.add(partitionId);
         }
+        if (state.isReassigning()) {
+            reassigning.add(partitionId);
+        }
         if (!partition.remoteLog().hiddenRanges().isEmpty()) {
             withHiddenRanges.add(partitionId);
         }
@@ -106,9 +123,11 @@ public final class PartitionIndex {
         withoutWritableLeader.remove(partitionId);
         withNonPreferredLeader.remove(partitionId);
         withHiddenRanges.remove(partitionId);
+        reassigning.remove(partitionId);
     }
 
     private void changeCounts(PartitionState state, int difference) {
+        state.replicas().forEach(brokerId -> replicaCounts.merge(brokerId, difference, Integer::sum));
         leaderCounts.merge(state.leaderId(), difference, Integer::sum);
         preferredCounts.merge(state.replicas().getFirst(), difference, Integer::sum);
     }

@@ -47,8 +47,17 @@ final class ReplicaSetDecisions {
         }
     }
 
-    void reassignPartition(PartitionId partitionId, @Nullable List<Integer> targetReplicas) {
+    /** A reassignment by the controller itself, which leaves {@link PartitionState#pinned} unchanged. */
+    void reassignPartition(PartitionId partitionId, List<Integer> targetReplicas) {
+        reassignPartition(
+                partitionId,
+                targetReplicas,
+                entry.requirePartition(partitionId).state().pinned());
+    }
+
+    void reassignPartition(PartitionId partitionId, @Nullable List<Integer> targetReplicas, boolean pinned) {
         PartitionChange change = new PartitionChange(partitionId, entry.requirePartition(partitionId));
+        change.setPinned(pinned);
         if (targetReplicas == null) {
             cancelReassignment(change);
         } else {
@@ -100,20 +109,25 @@ final class ReplicaSetDecisions {
     private void startReassignment(PartitionChange change, List<Integer> targetReplicas) {
         PartitionState state = change.getState();
         entry.validateReplicas(targetReplicas, state.replicas());
-        List<Integer> originalReplicas = removeIds(state.replicas(), state.addingReplicas());
         List<Integer> removingReplicas = removeIds(state.replicas(), targetReplicas);
         List<Integer> replicas = concatenateLists(targetReplicas, removingReplicas);
-        change.setReplicas(replicas, removeIds(replicas, originalReplicas), removingReplicas);
+        change.setReplicas(replicas, removeIds(replicas, state.getOriginalReplicas()), removingReplicas);
         completeReassignmentIfReady(change);
     }
 
     private void completeReassignmentIfReady(PartitionChange change) {
         PartitionState state = change.getState();
-        List<Integer> targetReplicas = removeIds(state.replicas(), state.removingReplicas());
+        List<Integer> targetReplicas = state.getTargetReplicas();
         if (state.isReassigning()
                 && state.isr().containsAll(retainIds(state.addingReplicas(), targetReplicas))
                 && hasMinimumIsr(state, targetReplicas)) {
             change.setReplicas(targetReplicas, List.of(), List.of());
+            if (state.hasWritableLeader()
+                    && !targetReplicas.contains(state.leaderId())
+                    && elections.canTakeOver(state, targetReplicas.getFirst())) {
+                // Any other successor would return the leadership to this one, in another epoch.
+                change.electLeader(targetReplicas.getFirst());
+            }
         }
     }
 
@@ -124,7 +138,7 @@ final class ReplicaSetDecisions {
                     Errors.NO_REASSIGNMENT_IN_PROGRESS,
                     "Partition %s is not being reassigned".formatted(change.getPartitionId()));
         }
-        List<Integer> originalReplicas = removeIds(state.replicas(), state.addingReplicas());
+        List<Integer> originalReplicas = state.getOriginalReplicas();
         List<Integer> neededReplicas =
                 retainIds(state.addingReplicas(), concatenateLists(state.isr(), state.eligibleReplicas()));
         if (!neededReplicas.isEmpty() && !hasMinimumIsr(state, originalReplicas)) {

@@ -163,7 +163,8 @@ public final class Restoration {
                 reportCount,
                 List.of(),
                 null,
-                state.getReadAhead());
+                state.getReadAhead(),
+                state.pinned());
     }
 
     /**

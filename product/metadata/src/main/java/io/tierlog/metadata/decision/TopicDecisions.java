@@ -179,7 +179,8 @@ final class TopicDecisions {
                                 .placeReplicas(addedCount, replicationFactor)
                         : assignments)
                 .stream()
-                        .map(replicas -> createState(replicas, topic.config(), leaderEpoch, resetEpoch))
+                        .map(replicas ->
+                                createState(replicas, topic.config(), leaderEpoch, resetEpoch, !assignments.isEmpty()))
                         .toList();
         return new MetadataRecord.PartitionsAdded(
                 topic.topicId(), states, firstOffset, Math.addExact(firstOffset, RemoteLog.MIN_RESERVED_OFFSET_COUNT));
@@ -214,7 +215,7 @@ final class TopicDecisions {
             long firstOffset = firstOffsets.get(index);
             PartitionState planned = partitions.states().get(index);
             int resetEpoch = firstOffset == 0 ? LogPosition.NO_EPOCH : planned.leaderEpoch();
-            states.add(createState(planned.replicas(), config, planned.leaderEpoch(), resetEpoch));
+            states.add(createState(planned.replicas(), config, planned.leaderEpoch(), resetEpoch, planned.pinned()));
             if (index + 1 == firstOffsets.size() || firstOffsets.get(index + 1) != firstOffset) {
                 entry.addRecord(new MetadataRecord.PartitionsAdded(
                         partitions.topicId(),
@@ -264,7 +265,8 @@ final class TopicDecisions {
         }
     }
 
-    private PartitionState createState(List<Integer> replicas, TopicConfig config, int leaderEpoch, int resetEpoch) {
+    private PartitionState createState(
+            List<Integer> replicas, TopicConfig config, int leaderEpoch, int resetEpoch, boolean pinned) {
         List<Integer> isr = entry.filterActiveBrokers(replicas);
         int minIsrSize = Math.min(config.minIsrSize(), replicas.size());
         // Nothing is committed below the minimum, so an empty replica holds every committed record.
@@ -286,7 +288,8 @@ final class TopicDecisions {
                 0,
                 List.of(),
                 null,
-                ReadAhead.INITIAL);
+                ReadAhead.INITIAL,
+                pinned);
     }
 
     /** Returns an unused id. Kafka reserves ids with zero high bits, and its tools read a leading dash as an option. */

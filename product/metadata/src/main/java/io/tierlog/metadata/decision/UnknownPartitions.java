@@ -58,7 +58,8 @@ public final class UnknownPartitions {
                 /* restoreReportCount= */ replicas.size() + 1,
                 List.of(),
                 null,
-                ReadAhead.INITIAL);
+                ReadAhead.INITIAL,
+                false);
         int knownCount = topic == null ? 0 : topic.partitions().size();
         records.add(new MetadataRecord.PartitionsAdded(
                 topicId, Collections.nCopies(partitionId.index() + 1 - knownCount, state)));

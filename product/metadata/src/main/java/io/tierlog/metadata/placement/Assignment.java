@@ -1,7 +1,6 @@
 package io.tierlog.metadata.placement;
 
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -81,7 +80,7 @@ final class Assignment {
                 .toList();
     }
 
-    /** Returns a live view of the partitions with a replica on {@code broker}. */
+    /** Returns a live view of the movable partitions with a replica on {@code broker}. */
     SortedSet<Integer> getPartitions(int broker) {
         return partitionsByBroker.get(broker);
     }
@@ -186,23 +185,29 @@ final class Assignment {
         return unchanged ? original : new PartitionLoad(original.partitionId(), replicas, original.bytesPerSecond());
     }
 
-    BrokerLoad describeBroker(int broker) {
-        List<Integer> ledPartitions = getPartitions(broker).stream()
-                .filter(partition -> members[partition][0] == broker)
+    List<BrokerLoad> describeBrokers() {
+        int[] replicaCounts = new int[brokers.size()];
+        int[] leaderCounts = new int[brokers.size()];
+        double[] replicaRates = new double[brokers.size()];
+        double[] leaderRates = new double[brokers.size()];
+        for (int partition = 0; partition < members.length; partition++) {
+            double rate = partitions.get(partition).bytesPerSecond();
+            leaderCounts[members[partition][0]]++;
+            leaderRates[members[partition][0]] += rate;
+            for (int broker : members[partition]) {
+                replicaCounts[broker]++;
+                replicaRates[broker] += rate;
+            }
+        }
+        return IntStream.range(0, brokers.size())
+                .mapToObj(broker -> new BrokerLoad(
+                        brokers.get(broker).brokerId(),
+                        replicaCounts[broker],
+                        leaderCounts[broker],
+                        peerCounts[broker],
+                        Math.round(replicaRates[broker]),
+                        Math.round(leaderRates[broker])))
                 .toList();
-        return new BrokerLoad(
-                brokers.get(broker).brokerId(),
-                getPartitions(broker).size(),
-                ledPartitions.size(),
-                peerCounts[broker],
-                sumRates(getPartitions(broker)),
-                sumRates(ledPartitions));
-    }
-
-    private long sumRates(Collection<Integer> partitionIndexes) {
-        return Math.round(partitionIndexes.stream()
-                .mapToDouble(index -> partitions.get(index).bytesPerSecond())
-                .sum());
     }
 
     private int getShardIndex(int partition, int broker) {
@@ -225,7 +230,7 @@ final class Assignment {
         for (int broker : members[partition]) {
             replicaLoads[broker] += weight;
             shardLoads[broker][getShardIndex(partition, broker)] += weight;
-            if (sign > 0) {
+            if (sign > 0 && partitions.get(partition).movable()) {
                 partitionsByBroker.get(broker).add(partition);
             } else {
                 partitionsByBroker.get(broker).remove(partition);

@@ -5,8 +5,10 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.TreeMap;
 import java.util.function.IntPredicate;
 import java.util.function.ToDoubleFunction;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
@@ -64,9 +66,14 @@ public final class PlacementPlanner {
 
     /** Returns the brokers, in the constructor's order, with the moves that are planned so far. */
     public List<BrokerLoad> describeBrokers() {
-        return IntStream.range(0, brokers.size())
-                .mapToObj(assignment::describeBroker)
-                .toList();
+        return assignment.describeBrokers();
+    }
+
+    /** Returns the load of a broker's replicas, with the moves that are planned so far, relative to the mean; 1 without partitions. */
+    double getLoadRatio(int brokerId) {
+        return meanReplicaLoad == 0
+                ? 1
+                : assignment.getReplicaLoad(assignment.getBrokerIndex(brokerId)) / meanReplicaLoad;
     }
 
     /**
@@ -77,17 +84,40 @@ public final class PlacementPlanner {
     public void drainBroker(int brokerId) {
         int source = assignment.getBrokerIndex(brokerId);
         for (int partition : listHeaviestFirst(source)) {
-            boolean wasLeader = assignment.getMembers(partition)[0] == source;
-            assignment.moveReplica(partition, source, requireTarget(partition, source));
-            if (wasLeader) {
-                // The first member is the new replica, whose leader load includes this partition by now.
-                int newMember = assignment.getMembers(partition)[0];
-                int leader = findLeastLoadedFollower(partition);
-                if (leader >= 0
-                        && assignment.getLeaderLoad(leader) + assignment.getWeight(partition)
-                                < assignment.getLeaderLoad(newMember)) {
-                    assignment.setLeader(partition, leader);
-                }
+            evacuateReplica(partition, source, requireTarget(partition, source));
+        }
+    }
+
+    /**
+     * As {@link #drainBroker}, but a replica stays if it has no target, or if an unavailable broker, which may be restarting, would give it
+     * more rack diversity than any available one.
+     */
+    void replaceLostBroker(int brokerId) {
+        int source = assignment.getBrokerIndex(brokerId);
+        List<Integer> unavailableBrokers = assignment.listBrokers(Availability.UNAVAILABLE);
+        for (int partition : listHeaviestFirst(source)) {
+            int target = findTarget(partition, source);
+            if (target >= 0
+                    && unavailableBrokers.stream()
+                            .noneMatch(broker -> !assignment.hasMember(partition, broker)
+                                    && assignment.countRackConflicts(partition, source, broker)
+                                            < assignment.countRackConflicts(partition, source, target))) {
+                evacuateReplica(partition, source, target);
+            }
+        }
+    }
+
+    private void evacuateReplica(int partition, int source, int target) {
+        boolean wasLeader = assignment.getMembers(partition)[0] == source;
+        assignment.moveReplica(partition, source, target);
+        if (wasLeader) {
+            // The first member is the new replica, whose leader load includes this partition by now.
+            int newMember = assignment.getMembers(partition)[0];
+            int leader = findLeastLoadedFollower(partition);
+            if (leader >= 0
+                    && assignment.getLeaderLoad(leader) + assignment.getWeight(partition)
+                            < assignment.getLeaderLoad(newMember)) {
+                assignment.setLeader(partition, leader);
             }
         }
     }
@@ -118,11 +148,22 @@ public final class PlacementPlanner {
         assignment
                 .listBrokers(Availability.DRAINED)
                 .forEach(broker -> drainBroker(brokers.get(broker).brokerId()));
-        if (assignment.listBrokers(Availability.UNAVAILABLE).isEmpty()) {
-            GroupPlanner groups = new GroupPlanner(assignment, targets, meanReplicaLoad);
+        GroupPlanner groups = new GroupPlanner(assignment, targets, meanReplicaLoad);
+        if (assignment.listBrokers(Availability.UNAVAILABLE).stream()
+                .allMatch(broker -> assignment.getPartitions(broker).isEmpty())) {
             groups.groupPartitions(partitionCount);
             groups.balanceGroups();
         }
+        balanceBrokers();
+    }
+
+    /** As {@link #rebalanceCluster}, but it neither empties the drained brokers nor regroups the cluster. */
+    void balanceLoads() {
+        new GroupPlanner(assignment, targets, meanReplicaLoad).balanceGroups();
+        balanceBrokers();
+    }
+
+    private void balanceBrokers() {
         restoreRackDiversity();
         do {
             reduceBrokerLoads(
@@ -133,10 +174,19 @@ public final class PlacementPlanner {
     }
 
     private void restoreRackDiversity() {
+        List<Integer> rackRepresentatives = targets.stream()
+                .collect(Collectors.toMap(assignment::getRack, target -> target, (first, _) -> first, TreeMap::new))
+                .values()
+                .stream()
+                .toList();
         for (int source : sortTargets(assignment::getReplicaLoad)) {
             for (int partition : listHeaviestFirst(source)) {
                 int conflictCount = assignment.countRackConflicts(partition, source, source);
-                int target = conflictCount == 0 ? -1 : findTarget(partition, source);
+                boolean hasBetterRack = conflictCount > 0
+                        && rackRepresentatives.stream()
+                                .anyMatch(broker ->
+                                        assignment.countRackConflicts(partition, source, broker) < conflictCount);
+                int target = hasBetterRack ? findTarget(partition, source) : -1;
                 if (target >= 0 && assignment.countRackConflicts(partition, source, target) < conflictCount) {
                     assignment.moveReplica(partition, source, target);
                 }

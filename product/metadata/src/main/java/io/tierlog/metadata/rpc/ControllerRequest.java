@@ -336,9 +336,29 @@ public sealed interface ControllerRequest<R> {
 
     record ElectPreferredLeader(PartitionId partitionId) implements ControllerRequest<Done> {}
 
-    /** Starts a reassignment, or cancels the current one if {@code targetReplicas} is null. */
+    /**
+     * Starts a reassignment, or cancels the current one if {@code targetReplicas} is null.
+     *
+     * @param planned whether Tierlog's planner has chosen the target; otherwise the partition becomes {@link PartitionState#pinned}
+     */
     record ReassignPartition(
-            PartitionId partitionId, @Nullable List<Integer> targetReplicas) implements ControllerRequest<Done> {}
+            PartitionId partitionId, @Nullable List<Integer> targetReplicas, boolean planned)
+            implements ControllerRequest<Done> {
+        public ReassignPartition(PartitionId partitionId, @Nullable List<Integer> targetReplicas) {
+            this(partitionId, targetReplicas, false);
+        }
+    }
+
+    /** States that an operator's command moves replicas. The controller then starts no move of its own for 30 s. */
+    record DeferMoves() implements ControllerRequest<Done> {}
+
+    /** Changes nothing. */
+    record DescribeRates() implements ControllerRequest<IngestRates> {}
+
+    /** The partitions that are not idle. {@code measured} is false in the first 10 s of an active controller, which has no rate yet. */
+    record IngestRates(boolean measured, List<IngestRate> partitions) {}
+
+    record IngestRate(PartitionId partitionId, double bytesPerSecond) {}
 
     /**
      * Resumes a read-only partition above every offset that it may have assigned, and returns the skipped offsets. The

@@ -125,7 +125,8 @@ public record RequestTraits(
             case RegisterTailStream _, AdvanceTailStream _, ShortenRecovery _ -> ADMINISTRATION;
             case AdvanceCompaction _, CompleteCompaction _ -> ADMINISTRATION;
             case ReplaceSegments _ -> ADMINISTRATION.withQueuedDeletions();
-            case DescribeEndOffsets _ -> ADMINISTRATION;
+            case DescribeEndOffsets _, ControllerRequest.DescribeRates _, ControllerRequest.DeferMoves _ ->
+                ADMINISTRATION;
             case ConfirmSnapshot _ -> ADMINISTRATION.withSnapshotWait();
 
             case CreateTopic create ->

@@ -3,6 +3,7 @@ package io.tierlog.metadata.wire;
 import io.tierlog.common.PartitionId;
 import io.tierlog.metadata.MetadataPosition;
 import io.tierlog.metadata.codec.MetadataCodec;
+import io.tierlog.metadata.placement.MoveStatus;
 import java.util.List;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
@@ -17,7 +18,9 @@ public sealed interface ControllerMessage {
             int generation,
             long term,
             int featureLevel,
-            @Nullable String bucketFailure) implements ControllerMessage {}
+            @Nullable String bucketFailure,
+            MoveStatus moves)
+            implements ControllerMessage {}
 
     /** The status of any other controller; {@code haltReason} is set if it refuses to become active, and {@code waitReason} if it is in no quorum. */
     record Standby(@Nullable String haltReason, @Nullable String waitReason, int featureLevel)

@@ -158,6 +158,7 @@ class PendingDeletionTest {
                 _ -> StoreAccess.UNKNOWN,
                 new LogReports(),
                 new ProgressTable(),
+                new PartitionRates(),
                 new PartitionIndex(),
                 () -> 0,
                 () -> 0,

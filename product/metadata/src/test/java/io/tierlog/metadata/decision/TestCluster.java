@@ -263,6 +263,10 @@ final class TestCluster {
                 List.of(new PartitionProgress(partitionId, committedEnd, storedEnd, requiresRecord))));
     }
 
+    PartitionRates getRates() {
+        return inputs.rates();
+    }
+
     ProgressTable getProgress() {
         return inputs.progress();
     }

@@ -362,7 +362,8 @@ class CommitStateTest {
                 0,
                 List.of(),
                 null,
-                ReadAhead.INITIAL);
+                ReadAhead.INITIAL,
+                false);
     }
 
     private static final class FakeLink implements FollowerLink {

@@ -73,7 +73,8 @@ public final class OperatorClient {
     private <R> R sendToFirstReachable(List<String> servers, OperatorRequest<R> request) throws IOException {
         // Only a request that changes nothing may be repeated.
         boolean isRepeatable = request instanceof OperatorRequest.DescribeCluster
-                || request instanceof OperatorRequest.DescribePlacement;
+                || request instanceof OperatorRequest.DescribePlacement
+                || request instanceof OperatorRequest.DescribeRates;
         try (BrokerConnector connector = new BrokerConnector(config, servers)) {
             while (true) {
                 connector.connectToNextServer(false);

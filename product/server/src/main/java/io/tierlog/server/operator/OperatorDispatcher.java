@@ -85,6 +85,7 @@ public final class OperatorDispatcher {
                     OperatorRequest.EnableDeletion _,
                     OperatorRequest.FinalizeUpgrade _,
                     OperatorRequest.SetBrokerDrained _,
+                    OperatorRequest.MoveReplicas _,
                     OperatorRequest.UnregisterBroker _,
                     OperatorRequest.RecoverPartition _,
                     OperatorRequest.DiscardObject _,

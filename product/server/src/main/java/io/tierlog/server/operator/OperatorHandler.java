@@ -94,6 +94,8 @@ public final class OperatorHandler implements OperatorDispatcher.Handler {
             case OperatorRequest.DescribePlacement _ ->
                 metadata.confirmImage()
                         .thenCompose(image -> worker.submit(() -> PlacementDescription.describeImage(image)));
+            case OperatorRequest.DescribeRates _ -> metadata.callController(new ControllerRequest.DescribeRates());
+            case OperatorRequest.MoveReplicas move -> moveReplicas(origin, move.moves());
             case OperatorRequest.SetBrokerDrained(int brokerId, boolean drained) ->
                 metadata.callConfirmedController(
                                 new ControllerRequest.SetBrokerDrained(brokerId, drained).withOrigin(origin))
@@ -138,6 +140,26 @@ public final class OperatorHandler implements OperatorDispatcher.Handler {
             case OperatorRequest.ListRetainedFiles list -> export.listFiles(permissions, list);
             case OperatorRequest.ReadRetainedFile read -> export.readChunk(permissions, read);
         };
+    }
+
+    private CompletableFuture<Boolean> moveReplicas(
+            ChangeOrigin origin, @Nullable List<OperatorRequest.MoveReplicas.Target> moves) {
+        if (moves == null
+                || moves.size() > OperatorRequest.MoveReplicas.MAX_MOVE_COUNT
+                || moves.stream()
+                        .anyMatch(move -> move == null || move.partitionId() == null || move.replicas() == null)) {
+            throw new RequestException(
+                    Errors.INVALID_REQUEST,
+                    "The field 'moves' must have at most %d entries, each with 'partitionId' and 'replicas'"
+                            .formatted(OperatorRequest.MoveReplicas.MAX_MOVE_COUNT));
+        }
+        return metadata.callConfirmedController(new ControllerRequest.DeferMoves())
+                .thenCompose(_ -> CompletableFuture.allOf(moves.stream()
+                        .map(move -> metadata.callController(new ControllerRequest.ReassignPartition(
+                                        move.partitionId(), move.replicas(), /* planned= */ true)
+                                .withOrigin(origin)))
+                        .toArray(CompletableFuture<?>[]::new)))
+                .thenApply(_ -> true);
     }
 
     private CompletableFuture<FlushResult> flushPartitions(MetadataImage image, OperatorRequest.Flush request) {

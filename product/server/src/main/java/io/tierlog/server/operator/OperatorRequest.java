@@ -2,6 +2,7 @@ package io.tierlog.server.operator;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.tierlog.common.OffsetRange;
+import io.tierlog.common.PartitionId;
 import io.tierlog.link.CutoverStep;
 import io.tierlog.link.LinkReport;
 import io.tierlog.metadata.Hold;
@@ -76,8 +77,19 @@ public sealed interface OperatorRequest<R> {
     record PreviewRetention(String topic, Map<String, String> settings, List<String> deletedSettings)
             implements OperatorRequest<RetentionPreviews> {}
 
-    /** Describes the assignments and the recent uploads, as the active controller has committed them. */
+    /** Describes the assignments, as the active controller has committed them. */
     record DescribePlacement() implements OperatorRequest<PlacementDescription> {}
+
+    /** Returns the active controller's measurement of the partitions' ingest. Any broker answers it. */
+    record DescribeRates() implements OperatorRequest<ControllerRequest.IngestRates> {}
+
+    /** Starts reassignments that the planner has chosen, and defers the controller's own, also without a move. Any broker answers it with true. */
+    record MoveReplicas(List<Target> moves) implements OperatorRequest<Boolean> {
+        public static final int MAX_MOVE_COUNT = 64;
+
+        /** The new assignment of one partition. */
+        public record Target(PartitionId partitionId, List<Integer> replicas) {}
+    }
 
     /** Excludes a broker from new assignments, or includes it again. Any broker answers it with true. */
     record SetBrokerDrained(int brokerId, boolean drained) implements OperatorRequest<Boolean> {}

@@ -101,6 +101,7 @@ public final class AccessRules {
                             "LocateOffset",
                             "ListHolds",
                             "DescribeLinks",
+                            "DescribeRates",
                             "DescribePlacement" -> AclOperation.DESCRIBE;
                     // That includes verification, which changes nothing but downloads whole histories.
                     default -> AclOperation.ALTER;

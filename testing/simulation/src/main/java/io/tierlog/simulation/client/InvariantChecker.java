@@ -17,6 +17,7 @@ import io.tierlog.simulatedio.SimulatedBucket;
 import io.tierlog.simulation.check.CommitHistory;
 import io.tierlog.simulation.check.CompactionCheck;
 import io.tierlog.simulation.check.DeletionCheck;
+import io.tierlog.simulation.check.MoveCheck;
 import io.tierlog.simulation.check.RetentionCheck;
 import io.tierlog.simulation.check.SkipCheck;
 import io.tierlog.simulation.check.SurvivalCheck;
@@ -76,6 +77,7 @@ public final class InvariantChecker {
     private final SurvivalCheck survivalCheck;
     private final TailCheck tailCheck;
     private final DeletionCheck deletionCheck;
+    private final MoveCheck moveCheck;
     private final Map<PartitionId, Observation> observations = new LinkedHashMap<>();
     private final Map<String, RemoteSegment> committedSegments = new HashMap<>();
     private MetadataImage checkedImage = MetadataImage.EMPTY;
@@ -88,6 +90,7 @@ public final class InvariantChecker {
         });
         this.survivalCheck = new SurvivalCheck(cluster);
         this.tailCheck = new TailCheck(cluster);
+        this.moveCheck = new MoveCheck(cluster);
         this.bucket = cluster.getSimulation().getObjectStore().getBucket();
         cluster.getSimulation().addEventHook(this::checkInvariants);
         bucket.addDeletionListener(this::checkDeletion);
@@ -154,6 +157,10 @@ public final class InvariantChecker {
 
     public TailCheck getTailCheck() {
         return tailCheck;
+    }
+
+    public MoveCheck getMoveCheck() {
+        return moveCheck;
     }
 
     public DeletionCheck getDeletionCheck() {
@@ -277,6 +284,7 @@ public final class InvariantChecker {
         }
         if (image != checkedImage) {
             deletionCheck.checkImage(image);
+            moveCheck.checkImage(image);
         }
         checkedImage = image;
     }

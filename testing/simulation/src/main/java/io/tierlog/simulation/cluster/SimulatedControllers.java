@@ -5,6 +5,7 @@ import io.tierlog.common.io.NodeEnvironment;
 import io.tierlog.controller.Controller;
 import io.tierlog.controller.restore.ClusterRestorer;
 import io.tierlog.metadata.MetadataImage;
+import io.tierlog.metadata.placement.MoveConfig;
 import io.tierlog.objectstore.ObjectStore;
 import io.tierlog.simulatedio.SimulatedBucket;
 import io.tierlog.simulatedio.SimulatedNode;
@@ -32,6 +33,7 @@ public final class SimulatedControllers {
     private SimulatedQuorum quorum;
     private Duration deletionDelay = Duration.ZERO;
     private boolean remoteAckDefault = true;
+    private MoveConfig moveConfig = TinyConfigs.DEFAULT_MOVES;
     private final Map<SimulatedNode, Controller> controllers = new LinkedHashMap<>();
     private MetadataImage committedImage = MetadataImage.EMPTY;
 
@@ -65,6 +67,15 @@ public final class SimulatedControllers {
         remoteAckDefault = enabled;
     }
 
+    public MoveConfig getMoveConfig() {
+        return moveConfig;
+    }
+
+    /** Sets the automatic replica moves of the controllers that start later. */
+    public void setMoveConfig(MoveConfig config) {
+        moveConfig = config;
+    }
+
     /** Starts the stopped controllers. */
     public void startControllers() {
         for (SimulatedNode node : nodes) {
@@ -72,7 +83,8 @@ public final class SimulatedControllers {
                 NodeEnvironment environment = node.start();
                 Controller controller = new Controller(
                         environment,
-                        TinyConfigs.createControllerConfig(getAddress(node), deletionDelay, remoteAckDefault),
+                        TinyConfigs.createControllerConfig(
+                                getAddress(node), deletionDelay, remoteAckDefault, moveConfig),
                         quorum.createLog(node),
                         simulation.getObjectStore().createClient(node));
                 controllers.put(node, controller);

@@ -5,6 +5,7 @@ import io.tierlog.controller.ControllerConfig;
 import io.tierlog.coordinator.CoordinatorConfig;
 import io.tierlog.coordinator.log.GroupCheckpointer;
 import io.tierlog.coordinator.membership.GroupConfig;
+import io.tierlog.metadata.placement.MoveConfig;
 import io.tierlog.storage.SegmentFileConfig;
 import io.tierlog.storage.SpareFileConfig;
 import io.tierlog.storage.StorageConfig;
@@ -79,9 +80,12 @@ public final class TinyConfigs {
                 192 << 20);
     }
 
+    public static final MoveConfig DEFAULT_MOVES =
+            new MoveConfig(true, Duration.ofMinutes(15), MoveConfig.DEFAULT_SETTLE_TIME);
+
     /** Returns the default timeouts with tiny sizes, so that a simulation reaches every limit. */
     public static ControllerConfig createControllerConfig(
-            Endpoint listenAddress, Duration deletionDelay, boolean remoteAckDefault) {
-        return ControllerConfig.createWithSizes(listenAddress, 8, 4096, 512, deletionDelay, remoteAckDefault);
+            Endpoint listenAddress, Duration deletionDelay, boolean remoteAckDefault, MoveConfig moves) {
+        return ControllerConfig.createWithSizes(listenAddress, 8, 4096, 512, deletionDelay, remoteAckDefault, moves);
     }
 }

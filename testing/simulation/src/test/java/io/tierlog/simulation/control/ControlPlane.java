@@ -91,7 +91,7 @@ final class ControlPlane {
         NodeEnvironment environment = node.start();
         Controller controller = new Controller(
                 environment,
-                TinyConfigs.createControllerConfig(getAddress(node), Duration.ZERO, true),
+                TinyConfigs.createControllerConfig(getAddress(node), Duration.ZERO, true, TinyConfigs.DEFAULT_MOVES),
                 quorum.createLog(node),
                 simulation.getObjectStore().createClient(node));
         controllers.put(node.getName(), controller);
