@@ -146,6 +146,11 @@ final class HealthCheck {
                 listPartitionNames(partition -> !partition.metadata().gaps().isEmpty());
         return gapNames.isEmpty()
                 ? "; an empty data directory is allowed."
+                        + (listPartitionNames(partition ->
+                                                partition.metadata().replicas().contains(brokerId))
+                                        .isEmpty()
+                                ? " It has no replica, so if it is gone, run 'tierlog broker unregister'."
+                                : "")
                 : ". Other brokers hold its served records, but its logs and retained/ may have the only copy of those in the gaps of "
                         + formatExamples(gapNames)
                         + ". Erase it only if you do not need them from 'tierlog partition export'.";

@@ -18,6 +18,7 @@ import io.tierlog.systemtests.harness.Conditions;
 import io.tierlog.systemtests.harness.Programs;
 import io.tierlog.systemtests.harness.TestClients;
 import io.tierlog.systemtests.harness.TestCluster;
+import io.tierlog.systemtests.operations.Monitoring;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -107,6 +108,33 @@ class BrokerMoveTest {
     }
 
     @Test
+    void replacesADestroyedBrokerWithoutACommand() throws Exception {
+        cluster.setNodeSetting("replica.replace.delay.ms", "3000");
+        startLoad(4);
+        int replicaCount = countReplicas(3);
+
+        cluster.eraseNodes(NodeName.nameBroker(3));
+        Conditions.waitUntil("broker 3 has no replica", () -> countReplicas(3) == 0);
+
+        assertThat(cluster.runCommand("audit").requireSuccess().stdout().lines())
+                .filteredOn(line -> line.contains("ReplaceReplicas"))
+                .hasSize(replicaCount);
+        assertThat(Monitoring.getPath(cluster, NodeName.nameController(1), "/metrics")
+                        .body())
+                .contains("tierlog_controller_replica_moves_total{reason=\"replacement\"} " + replicaCount);
+        assertThat(cluster.runCommand("status").stdout()).contains("0 under-replicated", "tierlog broker unregister");
+
+        // From here on, every acknowledgement needs the new replicas.
+        cluster.eraseNodes(NodeName.nameBroker(2));
+        Conditions.waitUntil(
+                "the status shows that no broker can take the replicas",
+                () -> cluster.runCommand("status")
+                        .stdout()
+                        .contains("Replica moves: 0 running, 0 planned; the lost brokers [2] have"));
+        verifyLoad();
+    }
+
+    @Test
     void givesANewBrokerItsShare() throws Exception {
         startLoad(3);
         addBroker(4);
@@ -115,6 +143,12 @@ class BrokerMoveTest {
                         .get("copiedReplicaCount")
                         .asInt())
                 .isZero();
+        Conditions.waitUntil(
+                "the controller has measured the load",
+                () -> runJsonCommand("broker", "list")
+                                .at("/brokers/0/load/replicaBytesPerSecond")
+                                .asLong()
+                        > 0);
         runJsonCommand("broker", "undrain", "--broker=4");
 
         JsonNode result = runJsonCommand("partition", "rebalance");
