@@ -226,7 +226,7 @@ public final class AutomaticMoves {
     private long computeRebalanceTimeMs(MovePlan plan) {
         return plan.dependsOnRates() || rebalanceCount > 0
                 ? imbalanceStartMs
-                        + (PERSISTENCE_SETTLE_TIMES * settleMs << Math.min(rebalanceCount, MAX_PERSISTENCE_DOUBLINGS))
+                        + ((PERSISTENCE_SETTLE_TIMES * settleMs) << Math.min(rebalanceCount, MAX_PERSISTENCE_DOUBLINGS))
                 : imbalanceStartMs;
     }
 

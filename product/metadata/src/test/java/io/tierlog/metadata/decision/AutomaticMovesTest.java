@@ -253,7 +253,7 @@ class AutomaticMovesTest implements AutomaticMoves.Host {
         for (int minute = 4; minute < 180; minute++) {
             startedMoves.clear();
             List<PartitionId> loadedIds = endOffsets.keySet().stream()
-                    .filter(id -> countReplicas(1) > 12
+                    .filter(id -> (countReplicas(1) > 12)
                             == cluster.getState(id).replicas().contains(1))
                     .toList();
             bytesPerSecond = id -> loadedIds.contains(id) ? 1e6 : 0;

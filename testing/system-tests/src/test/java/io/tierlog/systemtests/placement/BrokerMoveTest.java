@@ -127,10 +127,14 @@ class BrokerMoveTest {
         // From here on, every acknowledgement needs the new replicas.
         cluster.eraseNodes(NodeName.nameBroker(2));
         Conditions.waitUntil(
-                "the status shows that no broker can take the replicas",
-                () -> cluster.runCommand("status")
-                        .stdout()
-                        .contains("Replica moves: 0 running, 0 planned; the lost brokers [2] have"));
+                "broker 2 is lost",
+                () -> clients.getOperatorClient()
+                        .sendRequest(new OperatorRequest.DescribeCluster())
+                        .controllers()
+                        .toString()
+                        .contains("lost brokers [2]"));
+        assertThat(cluster.runCommand("status").stdout())
+                .contains("Replica moves: 0 running, 0 planned; the lost brokers [2] have");
         verifyLoad();
     }
 
@@ -145,10 +149,10 @@ class BrokerMoveTest {
                 .isZero();
         Conditions.waitUntil(
                 "the controller has measured the load",
-                () -> runJsonCommand("broker", "list")
-                                .at("/brokers/0/load/replicaBytesPerSecond")
-                                .asLong()
-                        > 0);
+                () -> !clients.getOperatorClient()
+                        .sendRequest(new OperatorRequest.DescribeRates())
+                        .partitions()
+                        .isEmpty());
         runJsonCommand("broker", "undrain", "--broker=4");
 
         JsonNode result = runJsonCommand("partition", "rebalance");
