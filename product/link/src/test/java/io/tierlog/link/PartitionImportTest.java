@@ -42,7 +42,8 @@ class PartitionImportTest {
                         0,
                         List.of(),
                         null,
-                        ReadAhead.INITIAL),
+                        ReadAhead.INITIAL,
+                        false),
                 RemoteLog.EMPTY);
         Topic topic = new Topic(
                 new UUID(1, 2),
