@@ -33,6 +33,7 @@ Each file records one design decision or measurement: the problem, every option 
 - [serving-lease](serving-lease.md): A broker serves under a lease from the controller or from a majority of the brokers, and deletions wait for it.
 - [diagnosis](diagnosis.md): Each broker names what makes its writes slow.
 - [demotion](demotion.md): Probes of constant size find a slow broker.
+- [stalled-followers](stalled-followers.md): A follower that the others have overtaken leaves the ISRs of a shard with one record.
 - [warm-up](warm-up.md): A restarted broker joins most ISRs only after a warm-up with canary partitions.
 - [replica-placement](replica-placement.md): Replicas form groups of three brokers. Its first choice, a ring, is **superseded** except outside groups.
 - [leader-balancing](leader-balancing.md): One rule moves leaders for preference, demotion and load.

@@ -89,6 +89,12 @@ inline proposeJoin(follower) {
   isProposalCurrent = true
 }
 
+/* One proposal admits `follower` and removes the other follower, which has stalled. */
+inline proposeReplacement(follower) {
+  ME.proposedIsr = MEMBER(self) | MEMBER(follower);
+  isProposalCurrent = true
+}
+
 /* A power loss. A proposal that is in flight is applied before it or not at all. */
 inline restartBroker() {
   isProposalCurrent = isProposalCurrent && leader != self;
@@ -143,6 +149,8 @@ proctype Broker(byte self) {
      }
   :: d_step { CAN_PROPOSE_JOIN(NEXT) -> proposeJoin(NEXT) }
   :: d_step { CAN_PROPOSE_JOIN(PREVIOUS) -> proposeJoin(PREVIOUS) }
+  :: d_step { CAN_PROPOSE_JOIN(NEXT) && CONTAINS(isr, PREVIOUS) -> proposeReplacement(NEXT) }
+  :: d_step { CAN_PROPOSE_JOIN(PREVIOUS) && CONTAINS(isr, NEXT) -> proposeReplacement(PREVIOUS) }
   :: d_step { CAN_UPLOAD(0) -> beginUpload(0) }
   :: d_step { CAN_UPLOAD(1) -> beginUpload(1) }
 

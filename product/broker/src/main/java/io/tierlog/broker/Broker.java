@@ -122,7 +122,8 @@ public final class Broker {
                     rangeReader,
                     retainedCopies,
                     tiering.getDiskBudget(),
-                    config.replicationCompression());
+                    config.replicationCompression(),
+                    config.initialStallTimeout());
             shards.add(new Shard(
                     index,
                     config,

@@ -7,6 +7,7 @@ import io.tierlog.storage.StorageConfig;
 import io.tierlog.tiering.TieringConfig;
 import io.tierlog.tiering.scrub.ScrubConfig;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
@@ -15,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * The settings of one broker.
  *
  * @param replicationListenAddress where the replication listener binds; {@code replicationAddress} is what peers use
+ * @param initialStallTimeout the lag at which a follower leaves the ISR, until a shard has measured the usual lags
  * @param fetchBufferBytes the memory of the broker for the records of fetch responses
  * @param heapBytes the heap of the process, which limits the metadata of the cluster; 0 sets no limit
  */
@@ -28,12 +30,15 @@ public record BrokerConfig(
         Endpoint replicationAddress,
         @Nullable String rack,
         boolean replicationCompression,
+        Duration initialStallTimeout,
         int shardCount,
         StorageConfig storage,
         TieringConfig tiering,
         int tailMaxPutsPerSecond,
         long fetchBufferBytes,
         long heapBytes) {
+    /** A new JVM has long lags. */
+    public static final Duration DEFAULT_INITIAL_STALL_TIMEOUT = Duration.ofMillis(500);
 
     /** Returns the production settings for {@code node} within the shares of {@code budget}. */
     public static BrokerConfig fromNodeConfig(NodeConfig node, ProcessBudget budget) {
@@ -50,6 +55,7 @@ public record BrokerConfig(
                 node.replicationAddress(),
                 node.rack(),
                 node.replication().compression(),
+                DEFAULT_INITIAL_STALL_TIMEOUT,
                 budget.shardCount(),
                 StorageConfig.createDefault(node.dataDirectory(), node.producerIdExpiration(), budget)
                         .limitToCapacity(node.localCapacityBytes()),

@@ -149,6 +149,8 @@ final class ProposalQueue {
                         + (audited.action().oldValue().length()
                                         + audited.action().newValue().length())
                                 / SETTING_CHARACTERS_PER_WEIGHT;
+            case MetadataRecord.IsrMemberChanged changed ->
+                changed.partitionIds().size();
             case MetadataRecord.PartitionsAdded added -> added.states().size();
             case MetadataRecord.AclsChanged changed ->
                 changed.addedAcls().size() + changed.removedAcls().size();

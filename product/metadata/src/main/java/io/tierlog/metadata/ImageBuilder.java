@@ -70,6 +70,9 @@ final class ImageBuilder extends ImageComponents {
             case MetadataRecord.HoldDeleted(UUID topicId, String name) ->
                 changeHolds(topicId, holds -> holds.filter(hold -> !hold.name().equals(name)));
             case MetadataRecord.PartitionChanged changed -> changeState(changed.partitionId(), changed.state());
+            case MetadataRecord.IsrMemberChanged(int brokerId, boolean joins, List<PartitionId> partitionIds) ->
+                partitionIds.forEach(
+                        id -> changeState(id, getPartition(id).state().withMemberChange(brokerId, joins)));
             case MetadataRecord.UploadBegun begun ->
                 changeRemoteLog(begun.partitionId(), log -> log.beginUpload(begun.upload()));
             case MetadataRecord.UploadAborted aborted ->

@@ -94,6 +94,9 @@ public sealed interface MetadataRecord {
     /** Replaces a partition's state. A new leader epoch aborts the open uploads. */
     record PartitionChanged(PartitionId partitionId, PartitionState state) implements MetadataRecord {}
 
+    /** Applies {@link PartitionState#withMemberChange} to each of {@code partitionIds}. */
+    record IsrMemberChanged(int brokerId, boolean joins, List<PartitionId> partitionIds) implements MetadataRecord {}
+
     record UploadBegun(PartitionId partitionId, OpenUpload upload) implements MetadataRecord {}
 
     record UploadAborted(PartitionId partitionId, UUID objectId) implements MetadataRecord {}

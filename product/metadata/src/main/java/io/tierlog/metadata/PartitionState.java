@@ -3,6 +3,7 @@ package io.tierlog.metadata;
 import io.tierlog.common.LogPosition;
 import io.tierlog.common.OffsetRange;
 import io.tierlog.common.format.AddedField;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -128,6 +129,45 @@ public record PartitionState(
     /** Returns how many ISR members must remain without a demoted one. A slow broker is no reason to keep a single copy. */
     public int getMinIsrSizeForDemotion() {
         return Math.max(minIsrSize, 2);
+    }
+
+    /**
+     * Returns whether {@code brokerId} can join or leave the ISR without an effect on any other component. The ISR has {@link
+     * #getMinIsrSizeForDemotion} before and after that, so no replica is eligible, and a restore does not depend on the change.
+     */
+    public boolean allowsMemberChange(int brokerId, boolean joins) {
+        return hasWritableLeader()
+                && !isReassigning()
+                && !fullyUploaded
+                && brokerId != leaderId
+                && replicas.contains(brokerId)
+                && isr.contains(brokerId) != joins
+                && isr.size() - (joins ? 0 : 1) >= getMinIsrSizeForDemotion();
+    }
+
+    /** Returns the next state after a change that {@link #allowsMemberChange} permits. */
+    public PartitionState withMemberChange(int brokerId, boolean joins) {
+        List<Integer> newIsr = new ArrayList<>(replicas);
+        newIsr.removeIf(id -> id == brokerId ? !joins : !isr.contains(id));
+        return new PartitionState(
+                replicas,
+                List.copyOf(newIsr),
+                eligibleReplicas,
+                restartedReplicas,
+                addingReplicas,
+                removingReplicas,
+                leaderId,
+                leaderEpoch,
+                partitionEpoch + 1,
+                minIsrSize,
+                readOnly,
+                fullyUploaded,
+                resetEpoch,
+                restoreReportCount,
+                suspendedDirectories,
+                recovery,
+                readAhead,
+                pinned);
     }
 
     /** Returns the offsets at whose unreadable tail objects a recovery has stopped, or null. */

@@ -24,6 +24,7 @@ import io.tierlog.storage.DiskBudget;
 import io.tierlog.storage.LocalLog;
 import io.tierlog.storage.LogStore;
 import io.tierlog.storage.RetainedCopies;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -64,7 +65,8 @@ public final class ShardReplication {
             RangeReader rangeReader,
             RetainedCopies retainedCopies,
             DiskBudget diskBudget,
-            boolean compressesBetweenRacks) {
+            boolean compressesBetweenRacks,
+            Duration initialStallTimeout) {
         this.environment = environment;
         this.loop = loop;
         this.pacing = new Pacing(environment.clock());
@@ -83,6 +85,7 @@ public final class ShardReplication {
                 pacing,
                 diskBudget,
                 compressesBetweenRacks ? codec : null,
+                initialStallTimeout,
                 this::findLeader);
         this.peerReads = new PeerReads(environment, loop, cluster);
         this.followers = new ShardFollowers(environment, loop, cluster, logStore, pacing, codec, diskBudget);

@@ -52,6 +52,10 @@ public final class SeedRun {
             // The default leaves room for only a few tail objects in flight.
             cluster.getBrokers().forEach(broker -> broker.setUploadMemoryBytes(512 << 10));
         }
+        if (seed % 17 < 9) {
+            // Few brokers run long enough to reach the lowest timeout by themselves.
+            cluster.getBrokers().forEach(broker -> broker.setInitialStallTimeout(Duration.ofMillis(12)));
+        }
         this.simulation = cluster.getSimulation();
         this.random = simulation.getRandom();
         this.checker = new InvariantChecker(cluster);

@@ -459,6 +459,7 @@ final class SnapshotPublisher {
                     MetadataRecord.TailStreamRemoved _,
                     MetadataRecord.OffsetsReserved _,
                     MetadataRecord.CommittedLogsAdvanced _,
+                    MetadataRecord.IsrMemberChanged _,
                     MetadataRecord.ReleasesChanged _,
                     MetadataRecord.DeletionsConfirmed _ -> Priority.PERIODIC;
             // A restore takes the replicas that may hold the tail from the snapshot.

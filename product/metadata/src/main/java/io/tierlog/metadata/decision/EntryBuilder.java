@@ -315,6 +315,7 @@ public final class EntryBuilder {
             }
             case ControllerRequest.ReserveOffsets reserve -> OffsetReservations.reserveOffsets(entry, reserve);
             case ControllerRequest.AlterPartition alter -> replicaSets.alterPartition(alter);
+            case ControllerRequest.ChangeIsrMember change -> replicaSets.changeIsrMember(change);
             case ControllerRequest.ReassignPartition reassign ->
                 replicaSets.reassignPartition(reassign.partitionId(), reassign.targetReplicas(), !reassign.planned());
             case ControllerRequest.DescribeRates _ -> {

@@ -6,12 +6,17 @@ import static io.tierlog.metadata.decision.BrokerIds.retainIds;
 
 import io.tierlog.common.PartitionId;
 import io.tierlog.common.RequestException;
+import io.tierlog.metadata.MetadataRecord;
 import io.tierlog.metadata.Partition;
 import io.tierlog.metadata.PartitionState;
 import io.tierlog.metadata.TopicConfig;
 import io.tierlog.metadata.rpc.ControllerRequest.AlterPartition;
+import io.tierlog.metadata.rpc.ControllerRequest.ChangeIsrMember;
 import io.tierlog.metadata.rpc.ControllerRequest.IsrMember;
+import io.tierlog.metadata.rpc.ControllerRequest.PartitionVersion;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
 
@@ -44,6 +49,27 @@ final class ReplicaSetDecisions {
         } finally {
             // A refused proposal consumes the partition epoch too, so that a delayed duplicate can never apply.
             elections.completeChangeWithNewEpoch(change);
+        }
+    }
+
+    void changeIsrMember(ChangeIsrMember request) {
+        int brokerId = request.member().brokerId();
+        boolean isAdmissible = !request.joins()
+                || entry.isActiveInEpoch(brokerId, request.member().brokerEpoch());
+        Set<PartitionId> changedIds = new LinkedHashSet<>();
+        for (PartitionVersion version : request.partitions()) {
+            Partition partition = entry.getImage().getPartition(version.partitionId());
+            if (partition == null || partition.state().partitionEpoch() != version.partitionEpoch()) {
+                continue;
+            }
+            if (isAdmissible && partition.state().allowsMemberChange(brokerId, request.joins())) {
+                changedIds.add(version.partitionId());
+            } else {
+                elections.completeChangeWithNewEpoch(new PartitionChange(version.partitionId(), partition));
+            }
+        }
+        if (!changedIds.isEmpty()) {
+            entry.addRecord(new MetadataRecord.IsrMemberChanged(brokerId, request.joins(), List.copyOf(changedIds)));
         }
     }
 

@@ -91,6 +91,16 @@ public sealed interface ControllerRequest<R> {
             long fullyUploadedOffset)
             implements ControllerRequest<Done> {}
 
+    /** One state of a partition. */
+    record PartitionVersion(PartitionId partitionId, int partitionEpoch) {}
+
+    /**
+     * Stands for one {@link AlterPartition} for each of {@code partitions} that only adds or removes {@code member}, as {@link
+     * PartitionState#allowsMemberChange} permits. Only the image shows which of them were applied.
+     */
+    record ChangeIsrMember(IsrMember member, boolean joins, List<PartitionVersion> partitions)
+            implements ControllerRequest<Done> {}
+
     /** Moves leadership to another ISR member that has sent a heartbeat recently; rejected if there is none. */
     record ResignLeadership(PartitionId partitionId, int leaderEpoch) implements ControllerRequest<Done> {}
 

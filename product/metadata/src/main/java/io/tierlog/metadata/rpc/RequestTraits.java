@@ -114,6 +114,7 @@ public record RequestTraits(
             case AlterPartition _, ResignLeadership _, ReleaseReadAhead _, RecordCommittedLogs _, ReportLog _ ->
                 FAILOVER;
 
+            case ControllerRequest.ChangeIsrMember _ -> FAILOVER;
             case BeginUpload _, AbortUpload _, ReportFailedPut _, CommitSegment _, CommitPage _ -> TIERING;
             case ExpireSegments _ -> TIERING.withQueuedDeletions();
             case AdvanceLogStart advance ->

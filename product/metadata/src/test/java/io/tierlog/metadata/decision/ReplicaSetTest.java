@@ -7,8 +7,12 @@ import io.tierlog.common.PartitionId;
 import io.tierlog.metadata.BrokerRegistration.Status;
 import io.tierlog.metadata.PartitionState;
 import io.tierlog.metadata.rpc.ControllerRequest.AlterPartition;
+import io.tierlog.metadata.rpc.ControllerRequest.ChangeIsrMember;
+import io.tierlog.metadata.rpc.ControllerRequest.IsrMember;
+import io.tierlog.metadata.rpc.ControllerRequest.PartitionVersion;
 import io.tierlog.metadata.rpc.ControllerRequest.ReassignPartition;
 import java.util.List;
+import java.util.stream.Stream;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
 
@@ -32,6 +36,61 @@ class ReplicaSetTest {
         AlterPartition proposal = cluster.createProposal(partition, List.of(1, 2, 3), 2, -1);
         cluster.eraseBrokers(3);
         assertRefused(Errors.INELIGIBLE_REPLICA, () -> cluster.sendRequest(proposal));
+    }
+
+    @Test
+    void changesOneMemberLikeAProposalForEachPartition() {
+        PartitionId otherPartition = cluster.createPartition(1, 2, 3);
+        PartitionId expectedPartition = cluster.createPartition(1, 2, 3);
+
+        cluster.sendRequest(createMemberChange(2, false, partition, otherPartition, partition));
+        cluster.proposeIsr(expectedPartition, 1, 3);
+        assertThat(getState())
+                .isEqualTo(cluster.getState(otherPartition))
+                .isEqualTo(cluster.getState(expectedPartition));
+
+        cluster.sendRequest(createMemberChange(2, true, partition));
+        cluster.proposeIsr(expectedPartition, 1, 2, 3);
+        assertThat(getState()).isEqualTo(cluster.getState(expectedPartition));
+    }
+
+    @Test
+    void appliesNoMemberChangeToAnotherPartitionEpoch() {
+        ChangeIsrMember removal = createMemberChange(2, false, partition);
+        cluster.proposeIsr(partition, 1, 2, 3);
+        PartitionState state = getState();
+
+        cluster.sendRequest(removal);
+
+        assertThat(getState()).isEqualTo(state);
+    }
+
+    @Test
+    void consumesThePartitionEpochOfARefusedMemberChange() {
+        assertMemberChangeRefused(createMemberChange(1, false, partition));
+        cluster.proposeIsr(partition, 1, 2);
+        assertMemberChangeRefused(createMemberChange(2, false, partition));
+        assertMemberChangeRefused(createMemberChange(4, true, partition));
+        IsrMember erasedMember = new IsrMember(3, cluster.getBrokerEpoch(3));
+        cluster.eraseBrokers(3);
+        assertMemberChangeRefused(new ChangeIsrMember(
+                erasedMember, true, createMemberChange(3, true, partition).partitions()));
+    }
+
+    private void assertMemberChangeRefused(ChangeIsrMember request) {
+        PartitionState state = getState();
+        cluster.sendRequest(request);
+        assertThat(getState().isr()).isEqualTo(state.isr());
+        assertThat(getState().partitionEpoch()).isEqualTo(state.partitionEpoch() + 1);
+    }
+
+    private ChangeIsrMember createMemberChange(int brokerId, boolean joins, PartitionId... partitionIds) {
+        return new ChangeIsrMember(
+                new IsrMember(brokerId, cluster.getBrokerEpoch(brokerId)),
+                joins,
+                Stream.of(partitionIds)
+                        .map(id -> new PartitionVersion(id, cluster.getState(id).partitionEpoch()))
+                        .toList());
     }
 
     @Test

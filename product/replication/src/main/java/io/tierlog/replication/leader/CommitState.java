@@ -26,13 +26,20 @@ final class CommitState {
     /** After this time a lagging follower is removed even below the minimum size, so that producers get a prompt error. */
     static final int MAX_LAG_TICKS_AT_MINIMUM = 100;
 
-    /** A new proposal, and the followers that it removes because they lag. */
-    record Proposal(ControllerRequest.AlterPartition request, List<Integer> removedFollowerIds) {}
+    /** The only effect of a proposal, which {@link PartitionState#allowsMemberChange} permits. */
+    record MemberChange(ControllerRequest.IsrMember member, boolean joins) {}
+
+    /** A new proposal, and the followers that it removes because they lag or are stalled. */
+    record Proposal(
+            ControllerRequest.AlterPartition request,
+            List<Integer> removedFollowerIds,
+            @Nullable MemberChange memberChange) {}
 
     private final PartitionId partitionId;
     private final int brokerId;
     private final IntFunction<@Nullable BrokerRegistration> brokers;
     private final FollowerWarmUp warmUp;
+    private final FollowerStalls stalls;
     private PartitionState state;
     private int configuredMinIsrSize;
     private long remoteEndOffset;
@@ -51,6 +58,7 @@ final class CommitState {
             PartitionId partitionId,
             IntFunction<@Nullable BrokerRegistration> brokers,
             FollowerWarmUp warmUp,
+            FollowerStalls stalls,
             PartitionState state,
             int configuredMinIsrSize,
             long remoteEndOffset) {
@@ -58,6 +66,7 @@ final class CommitState {
         this.brokerId = state.leaderId();
         this.brokers = brokers;
         this.warmUp = warmUp;
+        this.stalls = stalls;
         this.state = state;
         updateMetadata(state, configuredMinIsrSize, remoteEndOffset);
     }
@@ -149,6 +158,7 @@ final class CommitState {
                 || follower.needsRepair()
                 || follower.getSyncedOffset() < 0
                 || isMember(follower)
+                || follower.awaitsAdmissionProbe()
                 || (follower.isRejoinDelayed() && hasMinimumIsr())) {
             return false;
         }
@@ -156,17 +166,49 @@ final class CommitState {
         return registration != null
                 && registration.status() == BrokerRegistration.Status.ACTIVE
                 && registration.brokerEpoch() == link.getBrokerEpoch()
-                && (!(registration.isDemoted() || warmUp.defersAdmission(registration, partitionId))
+                && (!(registration.isDemoted()
+                                || warmUp.defersAdmission(registration, partitionId)
+                                || stalls.defersAdmission(follower.getBrokerId()))
                         || needsSlowFollower());
     }
 
-    /** Returns whether the ISR, without its lagging members, is too small to do without brokers that are demoted or warm up. */
+    /** Returns whether the ISR, without its lagging and stalled members, needs a broker that is demoted, warms up or has just stalled. */
     private boolean needsSlowFollower() {
         int memberCount = 1;
         for (FollowerProgress follower : requiredFollowers) {
-            memberCount += follower.isLagging() ? 0 : 1;
+            memberCount += follower.isLagging() || isStalled(follower) ? 0 : 1;
         }
-        return memberCount < Math.max(state.getMinIsrSizeForDemotion(), configuredMinIsrSize);
+        return memberCount < getMinIsrSizeForSpeed();
+    }
+
+    private int getMinIsrSizeForSpeed() {
+        return Math.max(state.getMinIsrSizeForDemotion(), configuredMinIsrSize);
+    }
+
+    private boolean isStalled(FollowerProgress follower) {
+        return stalls.isStalled(follower.getBrokerId());
+    }
+
+    /** Returns whether the ISR commits, and the assignment has enough replicas to do without one follower. */
+    boolean hasSpareReplica() {
+        return followers.length >= getMinIsrSizeForSpeed() && epochMarkerCommitted && hasMinimumIsr();
+    }
+
+    /** Measures, in one check of {@link StallMonitor}, how long each required follower lacks what could be committed without it. */
+    void measureOvertaking(long leaderSyncedOffset) {
+        for (FollowerProgress follower : requiredFollowers) {
+            long offsetOfOthers = leaderSyncedOffset;
+            int replicaCount = 1;
+            for (FollowerProgress other : followers) {
+                if (other.getLink() != null && other.getSyncedOffset() > follower.getSyncedOffset()) {
+                    offsetOfOthers = Math.min(offsetOfOthers, other.getSyncedOffset());
+                    replicaCount++;
+                }
+            }
+            if (follower.getLink() != null && follower.getSyncedOffset() >= 0) {
+                follower.measureOvertaking(replicaCount >= getMinIsrSizeForSpeed() ? offsetOfOthers : -1, stalls);
+            }
+        }
     }
 
     /** Makes the proposals set {@link PartitionState#fullyUploaded}, for as long as the log ends at {@code endOffset}. */
@@ -278,6 +320,7 @@ final class CommitState {
             }
         }
         List<Integer> removedFollowerIds = removeLaggingFollowers(members);
+        removedFollowerIds.addAll(removeStalledFollowers(members));
         if (!changed && removedFollowerIds.isEmpty()) {
             return null;
         }
@@ -294,7 +337,22 @@ final class CommitState {
         openProposal = request;
         proposedInTick = true;
         updateRequiredFollowers();
-        return new Proposal(request, removedFollowerIds);
+        return new Proposal(
+                request, removedFollowerIds, hasSettingChange(logEndOffset) ? null : findMemberChange(members));
+    }
+
+    private @Nullable MemberChange findMemberChange(List<FollowerProgress> members) {
+        MemberChange change = null;
+        for (FollowerProgress follower : followers) {
+            boolean joins = members.contains(follower);
+            if (joins != isMember(follower)) {
+                if (change != null || !state.allowsMemberChange(follower.getBrokerId(), joins)) {
+                    return null;
+                }
+                change = new MemberChange(describeMember(follower.getBrokerId()), joins);
+            }
+        }
+        return change;
     }
 
     private List<Integer> removeLaggingFollowers(List<FollowerProgress> members) {
@@ -310,6 +368,20 @@ final class CommitState {
             }
         }
         return removedFollowerIds;
+    }
+
+    private List<Integer> removeStalledFollowers(List<FollowerProgress> members) {
+        List<FollowerProgress> stalled = members.stream()
+                .filter(follower -> isMember(follower) && isStalled(follower))
+                .toList();
+        if (stalled.isEmpty()
+                || !epochMarkerCommitted
+                || 1 + members.size() - stalled.size() < getMinIsrSizeForSpeed()) {
+            return List.of();
+        }
+        members.removeAll(stalled);
+        stalled.forEach(_ -> stalls.countRemoval());
+        return stalled.stream().map(FollowerProgress::getBrokerId).toList();
     }
 
     /**

@@ -29,6 +29,9 @@ final class FollowerProgress {
     private int lagTicks = -SUBSCRIPTION_TICKS;
     private int busyTicks;
     private int rejoinTicks;
+    private long admissionProbe;
+    private long overtakenOffset;
+    private int overtakenChecks;
     /** The number of consecutive ticks at which the follower had reached its targets. */
     private int keepUpTicks;
 
@@ -50,6 +53,8 @@ final class FollowerProgress {
         link = newLink;
         syncedOffset = -1;
         keepUpTicks = 0;
+        admissionProbe = 0;
+        overtakenOffset = -1;
     }
 
     void clearLink(boolean disconnected) {
@@ -99,6 +104,26 @@ final class FollowerProgress {
             }
             targetProbe = Math.min(targetProbe, pendingProbe);
         }
+    }
+
+    /** Counts one check if the follower lacks the previous {@code offsetOfOthers}, and otherwise starts to wait for this one. */
+    void measureOvertaking(long offsetOfOthers, FollowerStalls stalls) {
+        if (syncedOffset >= overtakenOffset) {
+            overtakenOffset = offsetOfOthers;
+            overtakenChecks = 0;
+        } else {
+            overtakenChecks++;
+        }
+        stalls.recordLag(this, overtakenOffset, overtakenChecks);
+    }
+
+    /** Makes the reported progress valid for an admission only once the current subscription has answered {@code probe}. */
+    void setAdmissionProbe(long probe) {
+        admissionProbe = probe;
+    }
+
+    boolean awaitsAdmissionProbe() {
+        return getConfirmedProbe() < admissionProbe;
     }
 
     boolean hasFullDisk() {

@@ -42,6 +42,7 @@ public final class PartitionLeader implements Leadership {
     private final ProgressReporter progressReporter;
     private final ClusterView cluster;
     private final Pacing pacing;
+    private final StallMonitor stallMonitor;
     private final ProbeCounter probes;
     private final TickQueue ticks;
     private final LastFollowerSampler followerSampler;
@@ -54,6 +55,7 @@ public final class PartitionLeader implements Leadership {
     private boolean proposalInFlight;
     private boolean epochStartInFlight;
     private boolean tickRequested;
+    private boolean monitored;
     private boolean resignedInTick;
     private boolean stopped;
     private int stalledTicks;
@@ -74,6 +76,7 @@ public final class PartitionLeader implements Leadership {
             ProgressReporter progressReporter,
             Pacing pacing,
             FollowerWarmUp warmUp,
+            StallMonitor stallMonitor,
             ProbeCounter probes,
             TickQueue ticks,
             LastFollowerSampler followerSampler,
@@ -89,6 +92,7 @@ public final class PartitionLeader implements Leadership {
                 log.getPartitionId(),
                 cluster::findBroker,
                 warmUp,
+                stallMonitor.getStalls(),
                 state,
                 state.getEffectiveMinIsrSize(topic.config()),
                 remoteEndOffset);
@@ -97,6 +101,7 @@ public final class PartitionLeader implements Leadership {
         this.progressReporter = progressReporter;
         this.cluster = cluster;
         this.pacing = pacing;
+        this.stallMonitor = stallMonitor;
         this.probes = probes;
         this.ticks = ticks;
         this.followerSampler = followerSampler;
@@ -169,15 +174,15 @@ public final class PartitionLeader implements Leadership {
         }
     }
 
-    /** A follower that withdraws from the ISR truncates its log, so the progress that it reported before must not admit it again. */
-    private void revokeRemovedFollowers(PartitionState newState) {
+    /**
+     * A follower ends its subscription, withdraws, which raises the partition epoch, and truncates its log. So after a new partition
+     * epoch, earlier progress admits it only if the subscription still answers.
+     */
+    private void probeNonMembers() {
         for (FollowerProgress follower : commitState.getFollowers()) {
-            FollowerLink link = follower.getLink();
-            if (link != null
-                    && commitState.isMember(follower)
-                    && !follower.isRejoinDelayed()
-                    && !newState.isr().contains(follower.getBrokerId())) {
-                link.revokeSubscription();
+            if (follower.getLink() != null && !commitState.isMember(follower)) {
+                follower.setAdmissionProbe(probes.allocateProbe());
+                requestProbe(follower);
             }
         }
     }
@@ -192,7 +197,21 @@ public final class PartitionLeader implements Leadership {
         if (commitState.mayBeFullyUploaded()) {
             proposeChanges();
         }
+        if (!monitored && commitState.hasSpareReplica()) {
+            monitored = true;
+            stallMonitor.addPendingLeader(this);
+        }
         requestTick();
+    }
+
+    /** Runs one check of {@link StallMonitor}, and returns whether a commit is pending that needs further ones. */
+    boolean measureFollowers() {
+        monitored = !stopped && commitState.hasSpareReplica() && stalledTicks < COMMIT_STALL_TICKS;
+        if (monitored) {
+            commitState.measureOvertaking(log.getSyncedPosition().endOffset());
+            monitored = log.getHighWatermark() < log.getEndOffset();
+        }
+        return monitored;
     }
 
     /** Offers a block of this epoch's batches to the followers. */
@@ -284,7 +303,6 @@ public final class PartitionLeader implements Leadership {
         FollowerProgress[] previousFollowers = commitState.getFollowers();
         boolean stateChanged =
                 partition.state().partitionEpoch() != commitState.getState().partitionEpoch();
-        revokeRemovedFollowers(partition.state());
         commitState.updateMetadata(
                 partition.state(), partition.state().getEffectiveMinIsrSize(topic.config()), remoteEndOffset);
         for (FollowerProgress follower : previousFollowers) {
@@ -294,6 +312,7 @@ public final class PartitionLeader implements Leadership {
             }
         }
         if (stateChanged) {
+            probeNonMembers();
             subscriptionSource.accept(this);
         }
         proposeChanges();
@@ -469,13 +488,15 @@ public final class PartitionLeader implements Leadership {
         if (stopped) {
             return;
         }
+        stallMonitor.addActiveLeader(this);
         confirmations.removeIf(confirmation -> confirmation.result().isDone());
         long pendingProbe =
                 confirmations.isEmpty() ? 0 : confirmations.getFirst().probe();
         commitState.onTick(log.getSyncedPosition().endOffset(), pendingProbe);
         ControllerRequest.AlterPartition openProposal = commitState.getOpenProposal();
         if (openProposal != null && !proposalInFlight) {
-            sendProposal(openProposal);
+            proposalInFlight = true;
+            requests.sendProposal(openProposal, () -> proposalInFlight = false);
         }
         proposeChanges();
         advanceHighWatermark();
@@ -497,17 +518,13 @@ public final class PartitionLeader implements Leadership {
         }
     }
 
-    private void proposeChanges() {
-        CommitState.Proposal proposal = commitState.proposeChanges(log.getEndOffset(), log.getHighWatermark());
+    void proposeChanges() {
+        CommitState.Proposal proposal =
+                stopped ? null : commitState.proposeChanges(log.getEndOffset(), log.getHighWatermark());
         if (proposal != null) {
-            requests.countIsrShrinks(proposal.removedFollowerIds().size());
-            sendProposal(proposal.request());
+            proposalInFlight = true;
+            requests.sendNewProposal(proposal, () -> proposalInFlight = false);
         }
-    }
-
-    private void sendProposal(ControllerRequest.AlterPartition proposal) {
-        proposalInFlight = true;
-        requests.sendProposal(proposal, () -> proposalInFlight = false);
     }
 
     private void forEachLink(Consumer<FollowerLink> action) {

@@ -20,7 +20,9 @@ import io.tierlog.replication.protocol.RangeReader;
 import io.tierlog.replication.protocol.TickQueue;
 import io.tierlog.storage.DiskBudget;
 import io.tierlog.storage.LocalLog;
+import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
@@ -36,6 +38,7 @@ public final class ShardLeaders {
     private final RangeReader rangeReader;
     private final Pacing pacing;
     private final FollowerWarmUp warmUp;
+    private final StallMonitor stallMonitor;
     private final DiskBudget diskBudget;
     private final @Nullable ZstdCodec crossRackCodec;
     private final Function<PartitionId, @Nullable PartitionLeader> leaderLookup;
@@ -60,6 +63,7 @@ public final class ShardLeaders {
             Pacing pacing,
             DiskBudget diskBudget,
             @Nullable ZstdCodec crossRackCodec,
+            Duration initialStallTimeout,
             Function<PartitionId, @Nullable PartitionLeader> leaderLookup) {
         this.environment = environment;
         this.loop = loop;
@@ -67,6 +71,7 @@ public final class ShardLeaders {
         this.rangeReader = rangeReader;
         this.pacing = pacing;
         this.warmUp = new FollowerWarmUp(pacing::isBusy);
+        this.stallMonitor = new StallMonitor(loop, environment.metrics(), initialStallTimeout);
         this.diskBudget = diskBudget;
         this.crossRackCodec = crossRackCodec;
         this.leaderLookup = leaderLookup;
@@ -89,6 +94,7 @@ public final class ShardLeaders {
                 progressReporter,
                 pacing,
                 warmUp,
+                stallMonitor,
                 probes,
                 ticks,
                 followerSampler,
@@ -118,10 +124,15 @@ public final class ShardLeaders {
     public void onTick() {
         requests.onTick();
         if (cluster.hasImage()) {
-            warmUp.onTick(cluster.getImage().brokers().values());
+            Collection<BrokerRegistration> brokers =
+                    cluster.getImage().brokers().values();
+            warmUp.onTick(brokers);
+            stallMonitor.onTick(
+                    brokers.stream().mapToInt(BrokerRegistration::shardCount).sum());
         }
         List.copyOf(streams).forEach(LeaderStream::onTick);
         ticks.runTasks();
+        requests.sendMemberChanges();
         progressReporter.onTick();
         followerSampler.onTick();
     }

@@ -29,14 +29,17 @@ class CommitStateTest {
     private static final long BROKER_EPOCH = 11;
     private static final long REMOTE_END_OFFSET = 4;
     private static final long LOG_END_OFFSET = 100;
+    private static final int STALL_CHECKS = 3;
 
     private final Map<Integer, BrokerRegistration.Status> statuses = new HashMap<>();
     private boolean shardBusy = true;
     private final FollowerWarmUp warmUp = new FollowerWarmUp(() -> shardBusy);
+    private final FollowerStalls stalls = new FollowerStalls(STALL_CHECKS);
     private CommitState commitState;
     private List<Integer> replicas = List.of(1, 2, 3);
     private long registeredEpoch = BROKER_EPOCH;
     private int partitionEpoch;
+    private int minIsrSize = 2;
     private int demotedBrokerId = -1;
 
     @ParameterizedTest(name = "{0}")
@@ -212,13 +215,71 @@ class CommitStateTest {
         assertThatIllegalStateException().isThrownBy(() -> commitIsr("1 2"));
     }
 
+    @ParameterizedTest(name = "{0}")
+    @CsvSource(delimiter = '|', textBlock = """
+            a follower that the others have overtaken leaves | 1 2 3 | 2 | 50 | 50 | 10 | 1 2
+            not if the other follower is as far behind       | 1 2 3 | 2 | 50 | 10 | 10 |
+            nor if the leader's own sync is                  | 1 2 3 | 2 | 10 | 50 | 10 |
+            nor if the minimum needs it                      | 1 2 3 | 3 | 50 | 50 | 10 |
+            nor if it is the only second copy                | 1 3   | 1 | 50 | -1 | 10 |
+            a follower that has just stalled replaces it     | 1 3   | 2 | 50 | 50 | 10 | 1 2
+            """)
+    void removesAStalledFollower(
+            String rule,
+            String isr,
+            int minIsrSize,
+            long leaderOffset,
+            long secondOffset,
+            long thirdOffset,
+            String expectedIsr) {
+        this.minIsrSize = minIsrSize;
+        startEpoch(isr, false);
+        subscribeFollower(2, 10);
+        subscribeFollower(3, 10);
+        assertThat(commitUpTo(10, 10)).isEqualTo(10);
+        stalls.onTick(1);
+        if (!isr.contains("2")) {
+            stalls.recordLag(commitState.findFollower(2), 10, Integer.MAX_VALUE / 2);
+            stalls.updateStalls();
+        }
+        commitState.findFollower(2).setSyncedOffset(secondOffset);
+        commitState.findFollower(3).setSyncedOffset(thirdOffset);
+
+        runChecks(STALL_CHECKS, leaderOffset);
+        assertThat(proposeIsr(10)).isNull();
+        runChecks(STALL_CHECKS + 1, leaderOffset);
+
+        assertThat(proposeIsr(10)).as(rule).isEqualTo(expectedIsr);
+        assertThat(commitUpTo(leaderOffset, 10))
+                .as("before the change is committed")
+                .isEqualTo(CommitState.NO_COMMIT);
+    }
+
+    @Test
+    void admitsNoFollowerBeforeItHasAnsweredTheProbe() {
+        startEpoch("1 2", false);
+        subscribeFollower(2, 10);
+        FakeLink link = subscribeFollower(3, 10);
+        commitState.findFollower(3).setAdmissionProbe(5);
+        link.answeredProbe = 4;
+        assertThat(proposeIsr(10)).isNull();
+
+        link.answeredProbe = 5;
+        assertThat(proposeIsr(10)).isEqualTo("1 2 3");
+    }
+
+    private void runChecks(int checkCount, long leaderSyncedOffset) {
+        IntStream.range(0, checkCount).forEach(_ -> commitState.measureOvertaking(leaderSyncedOffset));
+    }
+
     private void startEpoch(String isr, boolean fullyUploaded) {
         commitState = new CommitState(
                 new PartitionId(new UUID(1, 1), 0),
                 this::createRegistration,
                 warmUp,
+                stalls,
                 createState(isr, fullyUploaded, EPOCH),
-                2,
+                minIsrSize,
                 REMOTE_END_OFFSET);
     }
 
@@ -355,7 +416,7 @@ class CommitStateTest {
                 1,
                 leaderEpoch,
                 partitionEpoch,
-                2,
+                minIsrSize,
                 false,
                 fullyUploaded,
                 LogPosition.NO_EPOCH,
@@ -366,7 +427,7 @@ class CommitStateTest {
                 false);
     }
 
-    private static final class FakeLink implements FollowerLink {
+    static final class FakeLink implements FollowerLink {
         long brokerEpoch = BROKER_EPOCH;
         long answeredProbe;
         boolean syncing;

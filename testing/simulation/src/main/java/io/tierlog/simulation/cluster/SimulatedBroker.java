@@ -33,6 +33,7 @@ public final class SimulatedBroker {
     private Duration producerExpiration = Duration.ofDays(7);
     private @Nullable Broker broker;
     private @Nullable GroupCoordinator coordinator;
+    private Duration initialStallTimeout = BrokerConfig.DEFAULT_INITIAL_STALL_TIMEOUT;
     private int rackCount = 3;
     private long uploadMemoryBytes = 16 << 10;
     private int shardCount;
@@ -80,6 +81,11 @@ public final class SimulatedBroker {
 
     public String getRack() {
         return "rack-" + brokerId % rackCount;
+    }
+
+    /** Applies from the next start. */
+    public void setInitialStallTimeout(Duration timeout) {
+        initialStallTimeout = timeout;
     }
 
     /** Called before the first start. */
@@ -163,6 +169,7 @@ public final class SimulatedBroker {
                 replicationAddress,
                 getRack(),
                 true,
+                initialStallTimeout,
                 shardCount,
                 TinyConfigs.createStorageConfig(DATA_DIRECTORY, shardCount, producerExpiration)
                         .limitToCapacity(capacityBytes.orElse(Long.MAX_VALUE)),

@@ -57,6 +57,8 @@ final class RandomFaults {
         KILL_READER,
         STORE_OUTAGE_AND_KILL,
         STORE_ERRORS,
+        MOVING_PAUSES_AND_KILL,
+        MOVING_PAUSES_AND_ERASE,
         REASSIGN_AND_KILL,
         DRAIN_AND_REBALANCE,
         REPLACE_AND_REBALANCE,
@@ -159,6 +161,8 @@ final class RandomFaults {
             }
             // These stay in force during the following faults.
             case STORE_ERRORS -> target.setStoreRules(createStoreErrorRules().toArray(FaultRule[]::new));
+            case MOVING_PAUSES_AND_KILL -> failDuringPause(broker, brokers.get(1), () -> target.killNodes(broker));
+            case MOVING_PAUSES_AND_ERASE -> failDuringPause(broker, brokers.get(1), () -> target.eraseNodes(broker));
             case REASSIGN_AND_KILL -> {
                 reassignPartitions();
                 killAndRestart(broker);
@@ -229,6 +233,26 @@ final class RandomFaults {
         LOG.info("Ending the pauses of {}: demoted={}", slowBroker, demoted);
         killAndRestart(otherBroker);
         killAndRestart(slowBroker);
+    }
+
+    /** Pauses the brokers in turn while their stall timeouts fall, and ends {@code broker} while {@code pausedBroker} leaves the ISRs. */
+    private void failDuringPause(NodeName broker, NodeName pausedBroker, Step failure) throws Exception {
+        target.waitForRecovery();
+        for (int round = 0; round < 4; round++) {
+            for (NodeName node : shuffleNodes(Kind.BROKER)) {
+                cluster.pauseNodes(node);
+                Thread.sleep(200);
+                cluster.resumeNodes(node);
+                Thread.sleep(1_500);
+            }
+        }
+        target.waitForRecovery();
+        cluster.pauseNodes(pausedBroker);
+        Thread.sleep(random.nextLong(300));
+        failure.runStep();
+        cluster.resumeNodes(pausedBroker);
+        target.startNodes(broker);
+        target.waitForRecovery();
     }
 
     private boolean isDemoted(NodeName broker) throws Exception {
