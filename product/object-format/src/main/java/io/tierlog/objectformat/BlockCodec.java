@@ -36,28 +36,72 @@ public final class BlockCodec {
      */
     public ByteBuf decodeBlock(StoredBlock block, ByteBuf range, long rangePosition, String key)
             throws CorruptDataException {
-        ByteBuf stored = range.slice(Math.toIntExact(block.position() - rangePosition), block.storedBytes());
-        String source = "The block at position=%d of key=%s".formatted(block.position(), key);
-        Fields.checkEqual(source, "checksum", Checksums.computeCrc32c(stored.nioBuffer()), block.checksum());
-        // The size in the footer alone must not reserve memory.
-        Fields.checkEqual(source, "sizeBytes", readContentSize(block, stored), (long) block.sizeBytes());
-        return switch (block.codec()) {
-            case NONE -> allocator.buffer(block.sizeBytes()).writeBytes(stored);
-            case ZSTD -> zstd.decompressBytes(stored, block.sizeBytes(), source);
-        };
+        ByteBuf stored = verifyStoredBytes(block, range, rangePosition, key);
+        ByteBuf contents = allocator.buffer(block.sizeBytes());
+        try {
+            appendContents(block, stored, contents, key);
+            return contents.retain();
+        } finally {
+            contents.release();
+        }
     }
 
     /** Like {@link #decodeBlock}, and also verifies the checksums, offsets and epoch of the batches. */
     public ByteBuf decodeChunk(Chunk chunk, int dataEpoch, ByteBuf range, long rangePosition, String key)
             throws CorruptDataException {
-        ByteBuf batches = decodeBlock(chunk.block(), range, rangePosition, key);
+        return decodeStoredChunk(chunk, dataEpoch, verifyStoredBytes(chunk.block(), range, rangePosition, key), key);
+    }
+
+    /** Returns a new buffer with the stored bytes of {@code block}, whose checksum and size it verifies. */
+    public ByteBuf copyStoredBytes(StoredBlock block, ByteBuf range, long rangePosition, String key)
+            throws CorruptDataException {
+        ByteBuf stored = verifyStoredBytes(block, range, rangePosition, key);
+        return allocator.buffer(block.storedBytes()).writeBytes(stored);
+    }
+
+    /** Like {@link #decodeChunk}, for a result of {@link #copyStoredBytes}, which several threads may decode at once. */
+    public ByteBuf decodeStoredChunk(Chunk chunk, int dataEpoch, ByteBuf stored, String key)
+            throws CorruptDataException {
+        ByteBuf batches = allocator.buffer(chunk.block().sizeBytes());
         try {
-            long endOffset = RecordBatches.verifyBatches(batches, chunk.startOffset(), dataEpoch);
-            Fields.checkEqual(key, "chunkEndOffset", endOffset, chunk.endOffset());
+            appendBatches(chunk, dataEpoch, stored, batches, key);
             return batches.retain();
         } finally {
             batches.release();
         }
+    }
+
+    /** Like {@link #decodeStoredChunk}, into writable bytes of {@code destination}, which is unusable after a failure. */
+    public void appendBatches(Chunk chunk, int dataEpoch, ByteBuf stored, ByteBuf destination, String key)
+            throws CorruptDataException {
+        int startIndex = destination.writerIndex();
+        appendContents(chunk.block(), stored, destination, key);
+        long endOffset = RecordBatches.verifyBatches(
+                destination, startIndex, chunk.block().sizeBytes(), chunk.startOffset(), dataEpoch);
+        Fields.checkEqual(key, "chunkEndOffset", endOffset, chunk.endOffset());
+    }
+
+    private static ByteBuf verifyStoredBytes(StoredBlock block, ByteBuf range, long rangePosition, String key)
+            throws CorruptDataException {
+        ByteBuf stored = range.slice(Math.toIntExact(block.position() - rangePosition), block.storedBytes());
+        String source = describeBlock(block, key);
+        Fields.checkEqual(source, "checksum", Checksums.computeCrc32c(stored.nioBuffer()), block.checksum());
+        // The size in the footer alone must not reserve memory.
+        Fields.checkEqual(source, "sizeBytes", readContentSize(block, stored), (long) block.sizeBytes());
+        return stored;
+    }
+
+    private void appendContents(StoredBlock block, ByteBuf stored, ByteBuf destination, String key)
+            throws CorruptDataException {
+        switch (block.codec()) {
+            // Copying from a new view leaves the internal state of a shared buffer untouched.
+            case NONE -> destination.writeBytes(stored.nioBuffer());
+            case ZSTD -> zstd.appendContents(stored, block.sizeBytes(), destination, describeBlock(block, key));
+        }
+    }
+
+    private static String describeBlock(StoredBlock block, String key) {
+        return "The block at position=" + block.position() + " of key=" + key;
     }
 
     private static long readContentSize(StoredBlock block, ByteBuf stored) {

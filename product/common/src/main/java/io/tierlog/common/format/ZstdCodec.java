@@ -79,16 +79,25 @@ public final class ZstdCodec {
     public ByteBuf decompressBytes(ByteBuf compressed, int sizeBytes, String source) throws CorruptDataException {
         ByteBuf contents = allocator.buffer(sizeBytes);
         try {
-            decompressInto(compressed, sizeBytes, contents);
-            if (contents.readableBytes() != sizeBytes) {
-                throw new CorruptDataException(
-                        "%s has sizeBytes=%d, expected %d".formatted(source, contents.readableBytes(), sizeBytes));
-            }
+            appendContents(compressed, sizeBytes, contents, source);
             return contents.retain();
-        } catch (ZstdException e) {
-            throw new CorruptDataException("%s cannot be decompressed: %s".formatted(source, e.getMessage()));
         } finally {
             contents.release();
+        }
+    }
+
+    /** Like {@link #decompressBytes}, into {@code sizeBytes} writable bytes of {@code destination}. */
+    public void appendContents(ByteBuf compressed, int sizeBytes, ByteBuf destination, String source)
+            throws CorruptDataException {
+        int startIndex = destination.writerIndex();
+        try {
+            decompressInto(compressed, sizeBytes, destination);
+        } catch (ZstdException e) {
+            throw new CorruptDataException("%s cannot be decompressed: %s".formatted(source, e.getMessage()));
+        }
+        if (destination.writerIndex() - startIndex != sizeBytes) {
+            throw new CorruptDataException("%s has sizeBytes=%d, expected %d"
+                    .formatted(source, destination.writerIndex() - startIndex, sizeBytes));
         }
     }
 
@@ -97,9 +106,10 @@ public final class ZstdCodec {
         try {
             if (compressed.isDirect() && contents.isDirect()) {
                 ByteBuffer input = compressed.nioBuffer();
-                ByteBuffer output = contents.nioBuffer(0, sizeBytes);
-                contents.writerIndex(context.decompressDirectByteBuffer(
-                        output, output.position(), sizeBytes, input, input.position(), input.remaining()));
+                ByteBuffer output = contents.nioBuffer(contents.writerIndex(), sizeBytes);
+                contents.writerIndex(contents.writerIndex()
+                        + context.decompressDirectByteBuffer(
+                                output, output.position(), sizeBytes, input, input.position(), input.remaining()));
             } else {
                 contents.writeBytes(context.decompress(ByteBufUtil.getBytes(compressed), sizeBytes));
             }

@@ -116,6 +116,12 @@ public final class StoreHealth {
                         && location.key().equals(key));
     }
 
+    /** Returns whether a read of {@code key} has failed verification, even once, and that is not withdrawn. */
+    public synchronized boolean hasDamage(String key) {
+        return damageByLocation.keySet().stream()
+                .anyMatch(location -> location.key().equals(key));
+    }
+
     /** Withdraws all damage of {@code key}, which the cluster no longer needs. */
     public synchronized void withdrawDamage(String key) {
         damageByLocation.keySet().removeIf(location -> location.key().equals(key));

@@ -2,14 +2,13 @@ package io.tierlog.tiering.read;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
-import io.tierlog.common.Metrics;
 import io.tierlog.common.SortedLists;
-import io.tierlog.common.io.Clock;
 import io.tierlog.common.io.EventLoop;
 import io.tierlog.metadata.RemoteSegment;
 import io.tierlog.objectformat.BlockCodec;
 import io.tierlog.objectformat.Chunk;
 import io.tierlog.objectformat.SegmentFooter;
+import io.tierlog.tiering.health.StoreHealth;
 import io.tierlog.tiering.read.ChunkCache.ChunkKey;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -26,25 +25,27 @@ import java.util.stream.IntStream;
 final class ChunkLoader {
     private record DecodedObject(SegmentFooter footer, List<ByteBuf> chunks) {}
 
-    private final ColdReadConfig config;
+    private final int maxRangeBytes;
     private final BlockCodec codec;
+    private final StoreHealth health;
     private final EventLoop loop;
     private final Downloader downloader;
     private final ChunkCache cache;
     private final Map<ChunkKey, CompletableFuture<Void>> pendingDownloads = new HashMap<>();
 
     ChunkLoader(
-            Clock clock,
-            Metrics metrics,
-            ColdReadConfig config,
+            int maxRangeBytes,
             BlockCodec codec,
+            StoreHealth health,
             EventLoop loop,
-            Downloader downloader) {
-        this.config = config;
+            Downloader downloader,
+            ChunkCache cache) {
+        this.maxRangeBytes = maxRangeBytes;
         this.codec = codec;
+        this.health = health;
         this.loop = loop;
         this.downloader = downloader;
-        this.cache = new ChunkCache(clock, metrics, config.chunkCacheBytes());
+        this.cache = cache;
     }
 
     /** Starts to download the missing chunks that begin at the uncompressed positions {@code [position, endPosition)}. */
@@ -55,9 +56,9 @@ final class ChunkLoader {
         while (index < endIndex) {
             int firstIndex = index;
             long sizeBytes = 0;
-            for (; index < endIndex && isMissing(createKey(footer, index)); index++) {
-                sizeBytes += chunks.get(index).block().sizeBytes();
-                if (index > firstIndex && sizeBytes > config.maxRangeBytes()) {
+            for (; index < endIndex && isMissing(footer, index); index++) {
+                sizeBytes += chunks.get(index).block().storedBytes();
+                if (index > firstIndex && sizeBytes > maxRangeBytes) {
                     break;
                 }
             }
@@ -69,18 +70,19 @@ final class ChunkLoader {
         }
     }
 
-    /**
-     * Returns the chunk {@code firstIndex}, as soon as it is there, and the cached chunks that follow it, up to the first
-     * that reaches {@code maxBytes} or {@code limitOffset}. The caller releases them.
-     */
-    CompletableFuture<List<ByteBuf>> retainChunks(
-            SegmentFooter footer, int firstIndex, long maxBytes, long limitOffset, String clientKey) {
-        long position = footer.chunks().get(firstIndex).batchPosition();
-        requestChunks(footer, position, position + 1, clientKey);
-        CompletableFuture<Void> download = pendingDownloads.get(createKey(footer, firstIndex));
-        return download == null
-                ? CompletableFuture.completedFuture(retainCachedChunks(footer, firstIndex, maxBytes, limitOffset))
-                : download.thenApply(_ -> retainCachedChunks(footer, firstIndex, maxBytes, limitOffset));
+    /** Returns whether the chunk is neither cached nor being downloaded. */
+    boolean isMissing(SegmentFooter footer, int index) {
+        return isMissing(new ChunkKey(footer, index));
+    }
+
+    /** Completes when the cache has the chunk, which no eviction removes before the future's callbacks have run. */
+    CompletableFuture<Void> loadChunk(SegmentFooter footer, int index, String clientKey) {
+        ChunkKey key = new ChunkKey(footer, index);
+        if (isMissing(key)) {
+            downloadChunks(footer, index, index + 1, clientKey);
+        }
+        CompletableFuture<Void> download = pendingDownloads.get(key);
+        return download == null ? CompletableFuture.completedFuture(null) : download;
     }
 
     /** Downloads and verifies the whole object of {@code segment} in one GET, caches its chunks and returns its footer. */
@@ -94,9 +96,10 @@ final class ChunkLoader {
                         response -> decodeObject(segment, response, objectKey))
                 .thenApply(object -> {
                     for (int index = 0; index < object.chunks().size(); index++) {
-                        ChunkKey key = createKey(object.footer(), index);
+                        ChunkKey key = new ChunkKey(object.footer(), index);
                         if (isMissing(key)) {
-                            cache.addChunk(key, object.chunks().get(index));
+                            cache.putChunk(
+                                    key, new ChunkBytes.Stored(object.chunks().get(index)));
                         } else {
                             object.chunks().get(index).release();
                         }
@@ -106,32 +109,10 @@ final class ChunkLoader {
                 });
     }
 
-    /** Records that a reader has received the offsets from the chunk {@code firstIndex} up to {@code endOffset}. */
-    void recordRead(SegmentFooter footer, int firstIndex, long endOffset) {
-        List<Chunk> chunks = footer.chunks();
-        for (int index = firstIndex; index < chunks.size() && chunks.get(index).startOffset() < endOffset; index++) {
-            cache.recordRead(createKey(footer, index), chunks.get(index).endOffset() <= endOffset);
-        }
-    }
-
-    private List<ByteBuf> retainCachedChunks(SegmentFooter footer, int firstIndex, long maxBytes, long limitOffset) {
-        List<ByteBuf> retained = new ArrayList<>();
-        long sizeBytes = 0;
-        for (int index = firstIndex; index < footer.chunks().size() && sizeBytes < maxBytes; index++) {
-            ByteBuf batches = cache.findChunk(createKey(footer, index));
-            if (batches == null || footer.chunks().get(index).startOffset() >= limitOffset) {
-                break;
-            }
-            retained.add(batches.retain());
-            sizeBytes += batches.readableBytes();
-        }
-        return retained;
-    }
-
     private void downloadChunks(SegmentFooter footer, int firstIndex, int endIndex, String clientKey) {
         CompletableFuture<Void> download = new CompletableFuture<>();
         List<ChunkKey> keys = IntStream.range(firstIndex, endIndex)
-                .mapToObj(index -> createKey(footer, index))
+                .mapToObj(index -> new ChunkKey(footer, index))
                 .toList();
         keys.forEach(key -> pendingDownloads.put(key, download));
         List<Chunk> chunks = footer.chunks().subList(firstIndex, endIndex);
@@ -144,11 +125,11 @@ final class ChunkLoader {
                         position,
                         length,
                         clientKey,
-                        response -> decodeChunks(chunks, footer.dataEpoch(), response, objectKey)),
-                decodedChunks -> {
+                        response -> splitChunks(chunks, footer.dataEpoch(), response, objectKey)),
+                storedChunks -> {
                     keys.forEach(pendingDownloads::remove);
-                    for (int index = 0; index < decodedChunks.size(); index++) {
-                        cache.addChunk(keys.get(index), decodedChunks.get(index));
+                    for (int index = 0; index < storedChunks.size(); index++) {
+                        cache.putChunk(keys.get(index), new ChunkBytes.Stored(storedChunks.get(index)));
                     }
                     // The waiting readers retain their chunks before any can be evicted.
                     download.complete(null);
@@ -168,29 +149,31 @@ final class ChunkLoader {
             // A successful download withdraws the recorded damage of its whole range.
             codec.decodeBlock(footer.producerSnapshot(), response, 0, objectKey).release();
         }
-        return new DecodedObject(footer, decodeChunks(footer.chunks(), footer.dataEpoch(), response, objectKey));
+        return new DecodedObject(footer, splitChunks(footer.chunks(), footer.dataEpoch(), response, objectKey));
     }
 
-    private List<ByteBuf> decodeChunks(List<Chunk> chunks, int dataEpoch, ByteBuf response, String objectKey)
+    private List<ByteBuf> splitChunks(List<Chunk> chunks, int dataEpoch, ByteBuf response, String objectKey)
             throws IOException {
-        List<ByteBuf> decodedChunks = new ArrayList<>();
+        List<ByteBuf> storedChunks = new ArrayList<>();
         long position = chunks.getFirst().block().position();
+        // A successful download withdraws the recorded damage of its range, which may be in the batches themselves.
+        boolean verifiesBatches = health.hasDamage(objectKey);
         try {
             for (Chunk chunk : chunks) {
-                decodedChunks.add(codec.decodeChunk(chunk, dataEpoch, response, position, objectKey));
+                ByteBuf stored = codec.copyStoredBytes(chunk.block(), response, position, objectKey);
+                storedChunks.add(stored);
+                if (verifiesBatches) {
+                    codec.decodeStoredChunk(chunk, dataEpoch, stored, objectKey).release();
+                }
             }
-            return decodedChunks;
+            return storedChunks;
         } catch (IOException e) {
-            decodedChunks.forEach(ByteBuf::release);
+            storedChunks.forEach(ByteBuf::release);
             throw e;
         }
     }
 
     private boolean isMissing(ChunkKey key) {
         return !pendingDownloads.containsKey(key) && cache.findChunk(key) == null;
-    }
-
-    private static ChunkKey createKey(SegmentFooter footer, int chunkIndex) {
-        return new ChunkKey(footer.identity().segmentId(), chunkIndex);
     }
 }

@@ -4,7 +4,6 @@ import io.netty.buffer.ByteBuf;
 import io.tierlog.common.Metrics;
 import io.tierlog.common.io.Clock;
 import io.tierlog.common.io.EventLoop;
-import io.tierlog.common.io.Futures;
 import io.tierlog.common.io.Threads;
 import io.tierlog.common.io.Worker;
 import io.tierlog.tiering.limit.DecayingRate;
@@ -14,9 +13,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
-import java.util.function.Supplier;
-import java.util.function.ToLongFunction;
 
 /**
  * The one fair queue of cold reads. It runs their blocking and CPU-bound steps on {@link Threads.Priority#COLD} threads,
@@ -42,7 +40,7 @@ final class ColdExecutor {
     private final BooleanSupplier hasUploadPriority;
     private final Worker worker;
     private final FairBudget.Share threadShare;
-    private final FairBudget.Share loopShare;
+    private final FairBudget.Share remoteShare;
     private final Worker localWorker;
     private final FairBudget.Share localShare;
     private final List<EventLoop> shardLoops = new ArrayList<>();
@@ -69,12 +67,12 @@ final class ColdExecutor {
         int threadCount = Math.clamp(threads.getProcessorCount(), 2, 8);
         this.worker = threads.createWorker("cold-read", threadCount, Threads.Priority.COLD);
         long capacityBytes = (long) threadCount * maxRangeBytes;
-        FairBudget queue = new FairBudget(2 * capacityBytes + maxRangeBytes);
+        FairBudget queue = new FairBudget(3 * capacityBytes);
         // These threads mostly wait for the disk.
         this.localWorker = threads.createWorker("local-read", 2 * threadCount, Threads.Priority.BACKGROUND);
         this.localShare = queue.addShare(capacityBytes, capacityBytes);
         this.threadShare = queue.addShare(capacityBytes, capacityBytes);
-        this.loopShare = queue.addShare(maxRangeBytes, maxRangeBytes);
+        this.remoteShare = queue.addShare(capacityBytes, capacityBytes);
         long nowNanos = clock.getMonotonicNanos();
         this.remoteDueNanos = nowNanos;
         this.localDueNanos = nowNanos;
@@ -84,7 +82,7 @@ final class ColdExecutor {
         metrics.registerGauge(
                 "tiering_cold_tasks_waiting",
                 "Steps of cold reads that wait for a thread.",
-                () -> threadShare.getWaitingCount() + loopShare.getWaitingCount() + localShare.getWaitingCount());
+                () -> threadShare.getWaitingCount() + remoteShare.getWaitingCount() + localShare.getWaitingCount());
         metrics.registerGauge(
                 "tiering_cold_limit_bytes_per_second", "The adaptive limit of cold reads.", () -> bytesPerSecond);
     }
@@ -95,7 +93,11 @@ final class ColdExecutor {
 
     /** Runs a task that processes about {@code sizeBytes}. */
     <T> CompletableFuture<T> runTask(String clientKey, long sizeBytes, Callable<T> task) {
-        return runTask(threadShare.acquirePermit(clientKey, computeWeight(sizeBytes)), worker, task, _ -> 0);
+        return runTask(
+                threadShare.acquirePermit(clientKey, computeWeight(sizeBytes)),
+                worker,
+                task,
+                (permit, _) -> permit.release());
     }
 
     /** Runs a read of a local segment, whose batches count against the delivery rate. */
@@ -104,19 +106,16 @@ final class ColdExecutor {
                 localShare.acquirePermit(clientKey, computeWeight(sizeBytes)),
                 localWorker,
                 task,
-                ByteBuf::readableBytes);
+                (permit, batches) -> releaseAfterDelivery(permit, batches.readableBytes(), 0));
     }
 
-    /**
-     * Runs {@code copy} on the event loop, within the delivery rate. It only copies cached batches, which takes less time
-     * than the wait for a cold thread that is decoding the same client's read-ahead.
-     */
-    CompletableFuture<ByteBuf> runCachedDelivery(String clientKey, long sizeBytes, Supplier<ByteBuf> copy) {
-        return loopShare
-                .acquirePermit(clientKey, computeWeight(sizeBytes))
-                .thenCompose(permit -> Futures.startOn(loop, () -> CompletableFuture.completedFuture(copy.get()))
-                        .whenComplete((batches, error) ->
-                                releaseAfterDelivery(permit, 0, error == null ? batches.readableBytes() : 0)));
+    /** Runs the decoding of cached chunks, whose batches count against the delivery rate. */
+    CompletableFuture<ByteBuf> runRemoteDelivery(String clientKey, long sizeBytes, Callable<ByteBuf> task) {
+        return runTask(
+                remoteShare.acquirePermit(clientKey, computeWeight(sizeBytes)),
+                worker,
+                task,
+                (permit, batches) -> releaseAfterDelivery(permit, 0, batches.readableBytes()));
     }
 
     private long computeWeight(long sizeBytes) {
@@ -128,12 +127,12 @@ final class ColdExecutor {
             CompletableFuture<FairBudget.Permit> admission,
             Worker taskWorker,
             Callable<T> task,
-            ToLongFunction<T> getLocalBytes) {
+            BiConsumer<FairBudget.Permit, T> releasePermit) {
         CompletableFuture<T> result = new CompletableFuture<>();
         admission.thenAccept(permit -> loop.handleCompletion(
                 taskWorker.submit(task),
                 value -> {
-                    releaseAfterDelivery(permit, getLocalBytes.applyAsLong(value), 0);
+                    releasePermit.accept(permit, value);
                     result.complete(value);
                 },
                 error -> {

@@ -7,14 +7,12 @@ import io.tierlog.common.config.ProcessBudget;
 /**
  * The sizes of one broker's cold reads.
  *
- * @param maxRangeBytes the most uncompressed bytes that one GET covers, unless a single chunk is larger
+ * @param maxRangeBytes the most bytes of one GET and of one read, unless a single chunk is larger
  * @param resultMemoryBytes the consumers' reads that are in progress or await a fetch
  * @param downloadMemoryBytes the GET responses that may be in flight
  * @param chunkCacheBytes the off-heap cache of downloaded chunks
  * @param indexCacheBytes the size of each of the on-heap caches of footers and of manifest pages
  * @param maxReadAheadBytes the read-ahead limit of one sequential reader
- * @param releasesFinishedWindows whether a reader at the end of the chain gives up its share of the read-ahead at once, which
- *     keeps the GETs of the others large; see journal/readers.md. It is off on brokers until its effect on live latency is measured
  */
 public record ColdReadConfig(
         int maxRangeBytes,
@@ -22,8 +20,7 @@ public record ColdReadConfig(
         long downloadMemoryBytes,
         long chunkCacheBytes,
         long indexCacheBytes,
-        long maxReadAheadBytes,
-        boolean releasesFinishedWindows) {
+        long maxReadAheadBytes) {
     public ColdReadConfig {
         checkMinimum("resultMemoryBytes", resultMemoryBytes, 2L * maxRangeBytes);
         checkMinimum("downloadMemoryBytes", downloadMemoryBytes, maxRangeBytes);
@@ -32,35 +29,16 @@ public record ColdReadConfig(
         checkMinimum("maxReadAheadBytes", maxReadAheadBytes, 0);
     }
 
-    /** Creates the sizes of a broker. */
-    public ColdReadConfig(
-            int maxRangeBytes,
-            long resultMemoryBytes,
-            long downloadMemoryBytes,
-            long chunkCacheBytes,
-            long indexCacheBytes,
-            long maxReadAheadBytes) {
-        this(
-                maxRangeBytes,
-                resultMemoryBytes,
-                downloadMemoryBytes,
-                chunkCacheBytes,
-                indexCacheBytes,
-                maxReadAheadBytes,
-                false);
-    }
-
     /** Returns the production settings of a reader, whose shares of {@code budget} serve no upload. */
     public static ColdReadConfig createForReader(ProcessBudget budget) {
         long memoryBytes = budget.direct().tieringBytes();
         // The remaining sixteenth is for hedged requests.
         return new ColdReadConfig(
-                /* maxRangeBytes= */ 16 << 20,
+                /* maxRangeBytes= */ 4 << 20,
                 /* resultMemoryBytes= */ budget.direct().coldResultBytes(),
                 /* downloadMemoryBytes= */ memoryBytes * 3 / 16,
                 /* chunkCacheBytes= */ memoryBytes * 3 / 4,
                 /* indexCacheBytes= */ budget.heap().indexCacheBytes() / 2,
-                /* maxReadAheadBytes= */ 96 << 20,
-                /* releasesFinishedWindows= */ true);
+                /* maxReadAheadBytes= */ 96 << 20);
     }
 }

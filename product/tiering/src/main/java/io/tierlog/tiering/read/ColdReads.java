@@ -40,7 +40,7 @@ public final class ColdReads {
     private final Downloader downloader;
     private final RemoteCatalog catalog;
     private final LostMarkerReporter lostMarkers;
-    private final ChunkLoader loader;
+    private final ChunkReader chunkReader;
     private final RemoteReader reader;
     private final LongAdder localReadBytes;
 
@@ -69,8 +69,10 @@ public final class ColdReads {
         this.downloader =
                 new Downloader(environment, config, chunkBytes, store, health, loop, executor, memory.downloads());
         this.catalog = new RemoteCatalog(downloader, config.indexCacheBytes());
-        this.loader = new ChunkLoader(environment.clock(), environment.metrics(), config, codec, loop, downloader);
-        this.reader = new RemoteReader(environment, config, chunkBytes, loop, executor, catalog, loader);
+        ChunkCache cache = new ChunkCache(environment.clock(), environment.metrics(), config.chunkCacheBytes());
+        ChunkLoader loader = new ChunkLoader(config.maxRangeBytes(), codec, health, loop, downloader, cache);
+        this.chunkReader = new ChunkReader(environment.allocator(), codec, health, executor, cache, loader);
+        this.reader = new RemoteReader(environment, config, chunkBytes, loop, catalog, loader, chunkReader);
         this.lostMarkers = new LostMarkerReporter(environment.metrics());
         this.localReadBytes = environment
                 .metrics()
@@ -162,7 +164,8 @@ public final class ColdReads {
                         () -> isAbandoned.getAsBoolean()
                                 ? CompletableFuture.<T>failedFuture(
                                         new CancellationException("The search was abandoned"))
-                                : search.apply(new RemoteTimestampSearch(executor, catalog, loader, chain, range)));
+                                : search.apply(
+                                        new RemoteTimestampSearch(executor, catalog, chunkReader, chain, range)));
     }
 
     /** Returns the producer state at the end of the segment that contains {@code offset}. */

@@ -19,13 +19,16 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Detects sequential readers by their offsets, and downloads ahead of them, across segments. Owned by the tiering event
- * loop. A reader's window is at most half of what it has read, which bounds the waste when it stops, and at most two
- * seconds of its recent rate. Together the windows take at most half of the cache.
+ * loop. A reader's window is at most half of what it has read, which bounds the waste when it stops. It covers two seconds of its
+ * recent rate; that of a slow reader up to ten, to fill a whole GET. Together the windows take at most two thirds of the cache.
+ * Positions and windows count uncompressed bytes.
  */
 final class ReadAhead {
     private static final long IDLE_TIMEOUT_NANOS = Duration.ofSeconds(15).toNanos();
     private static final int MAX_STREAM_COUNT = 50_000;
     private static final double WINDOW_SECONDS = 2;
+    private static final double MAX_WINDOW_SECONDS = 10;
+    private static final double CACHE_FRACTION = 2.0 / 3;
 
     /** Where the next read of a stream is expected. */
     record StreamKey(PartitionId partitionId, long nextOffset) {}
@@ -34,6 +37,7 @@ final class ReadAhead {
      * One sequence of reads.
      *
      * @param lastOffset where its last read began; the client may have taken only a part of that read
+     * @param desiredCacheBytes the stored size of the window that it would have in an unlimited cache
      * @param requestedBytes how far downloads have been started, from the chunk that contains the next offset
      */
     record ReadStream(
@@ -41,7 +45,7 @@ final class ReadAhead {
             long lastOffset,
             long readBytes,
             DecayingRate rate,
-            long desiredWindowBytes,
+            long desiredCacheBytes,
             long requestedBytes) {}
 
     private final Clock clock;
@@ -52,7 +56,7 @@ final class ReadAhead {
     private final TreeMap<StreamKey, ReadStream> streams =
             new TreeMap<>(Comparator.comparing(StreamKey::partitionId).thenComparingLong(StreamKey::nextOffset));
     private final LinkedHashSet<StreamKey> keysByLastUse = new LinkedHashSet<>();
-    private long totalDesiredWindowBytes;
+    private long totalDesiredCacheBytes;
 
     ReadAhead(Clock clock, ColdReadConfig config, int chunkBytes, RemoteCatalog catalog, ChunkLoader loader) {
         this.clock = clock;
@@ -85,7 +89,6 @@ final class ReadAhead {
         long position = findChunkPosition(footer, endOffset);
         long readBytes = sizeBytes;
         long requestedBytes = 0;
-        long desiredWindowBytes = 0;
         DecayingRate rate =
                 (previous == null ? new DecayingRate(0, nowNanos) : previous.rate()).addBytes(sizeBytes, nowNanos);
         if (previous != null) {
@@ -93,25 +96,34 @@ final class ReadAhead {
             long previousPosition = findChunkPosition(footer, previous.key().nextOffset());
             readBytes = Math.max(sizeBytes, previous.readBytes() + position - previousPosition);
             requestedBytes = Math.max(0, previous.requestedBytes() - (position - previousPosition));
-            desiredWindowBytes = Math.min(Math.min(readBytes / 2, config.maxReadAheadBytes()), (long)
-                    (rate.bytesPerSecond() * WINDOW_SECONDS));
-        }
-        if (config.releasesFinishedWindows() && endOffset >= read.readAheadLimitOffset()) {
-            desiredWindowBytes = 0;
         }
         expireStreams(nowNanos);
-        double share = Math.min(1, config.chunkCacheBytes() / 2.0 / (totalDesiredWindowBytes + desiredWindowBytes + 1));
-        long windowBytes = (long) (desiredWindowBytes * share);
+        Chunk lastChunk = footer.chunks().getLast();
+        double storedFraction = lastChunk.block().getEndPosition()
+                / (double) (lastChunk.batchPosition() + lastChunk.block().sizeBytes());
+        long rangeBytes = (long) (config.maxRangeBytes() / storedFraction);
+        long desiredBytes = previous == null || endOffset >= read.readAheadLimitOffset()
+                ? 0
+                : computeDesiredWindowBytes(readBytes, rate.bytesPerSecond(), rangeBytes);
+        long desiredCacheBytes = (long) (desiredBytes * storedFraction);
+        double share = config.chunkCacheBytes() * CACHE_FRACTION / (totalDesiredCacheBytes + desiredCacheBytes + 1);
+        long windowBytes = (long) (desiredBytes * Math.min(1, share));
         long missingBytes = windowBytes - requestedBytes;
-        // Refilling in steps keeps the GETs large.
-        if (missingBytes >= Math.max(chunkBytes, Math.min(config.maxRangeBytes(), windowBytes / 2))) {
-            long stepBytes = missingBytes < config.maxRangeBytes()
-                    ? missingBytes
-                    : missingBytes - missingBytes % config.maxRangeBytes();
+        // Refilling late keeps the GETs large: when half of the window is left, or less if that lasts for a second.
+        long minRemainingBytes = Math.min(windowBytes / 2, Math.max(sizeBytes, (long) rate.bytesPerSecond()));
+        if (missingBytes >= Math.max(chunkBytes, Math.min(rangeBytes, windowBytes - minRemainingBytes))) {
+            long stepBytes = missingBytes < rangeBytes ? missingBytes : missingBytes - missingBytes % rangeBytes;
             requestedBytes += requestRange(read, footer.identity().startOffset(), position + requestedBytes, stepBytes);
         }
         StreamKey key = new StreamKey(read.chain().partitionId(), endOffset);
-        addStream(new ReadStream(key, read.offset(), readBytes, rate, desiredWindowBytes, requestedBytes));
+        addStream(new ReadStream(key, read.offset(), readBytes, rate, desiredCacheBytes, requestedBytes));
+    }
+
+    /** {@code rangeBytes} is what the largest GET covers. */
+    private long computeDesiredWindowBytes(long readBytes, double bytesPerSecond, long rangeBytes) {
+        long rateBytes = Math.clamp(
+                rangeBytes, (long) (bytesPerSecond * WINDOW_SECONDS), (long) (bytesPerSecond * MAX_WINDOW_SECONDS));
+        return Math.min(Math.min(readBytes / 2, config.maxReadAheadBytes()), rateBytes);
     }
 
     /** Returns the uncompressed position of the chunk that contains {@code offset}, or the size of the segment. */
@@ -156,7 +168,7 @@ final class ReadAhead {
             removeStream(stream.key());
             streams.put(stream.key(), stream);
             keysByLastUse.add(stream.key());
-            totalDesiredWindowBytes += stream.desiredWindowBytes();
+            totalDesiredCacheBytes += stream.desiredCacheBytes();
         }
     }
 
@@ -164,7 +176,7 @@ final class ReadAhead {
         ReadStream stream = streams.remove(key);
         if (stream != null) {
             keysByLastUse.remove(key);
-            totalDesiredWindowBytes -= stream.desiredWindowBytes();
+            totalDesiredCacheBytes -= stream.desiredCacheBytes();
         }
     }
 

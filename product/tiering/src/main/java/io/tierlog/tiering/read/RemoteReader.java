@@ -1,31 +1,24 @@
 package io.tierlog.tiering.read;
 
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufAllocator;
 import io.tierlog.common.Metrics;
 import io.tierlog.common.format.CorruptDataException;
-import io.tierlog.common.format.RecordBatches;
 import io.tierlog.common.io.EventLoop;
 import io.tierlog.common.io.Futures;
 import io.tierlog.common.io.NodeEnvironment;
 import io.tierlog.metadata.RemoteSegment;
 import io.tierlog.objectformat.SegmentFooter;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
 
 /** Serves batches from downloaded chunks. Owned by the tiering event loop. */
 final class RemoteReader {
-    private final ByteBufAllocator allocator;
-
     private final int chunkBytes;
-    private final int maxRangeBytes;
     private final EventLoop loop;
-    private final ColdExecutor executor;
     private final RemoteCatalog catalog;
     private final ChunkLoader loader;
+    private final ChunkReader chunkReader;
     private final ReadAhead readAhead;
 
     private final LongAdder deliveredBytes;
@@ -35,15 +28,12 @@ final class RemoteReader {
             ColdReadConfig config,
             int chunkBytes,
             EventLoop loop,
-            ColdExecutor executor,
             RemoteCatalog catalog,
-            ChunkLoader loader) {
-        this.allocator = environment.allocator();
-
+            ChunkLoader loader,
+            ChunkReader chunkReader) {
         this.chunkBytes = chunkBytes;
-        this.maxRangeBytes = config.maxRangeBytes();
         this.loop = loop;
-        this.executor = executor;
+        this.chunkReader = chunkReader;
         this.catalog = catalog;
         this.loader = loader;
         this.readAhead = new ReadAhead(environment.clock(), config, chunkBytes, catalog, loader);
@@ -66,7 +56,7 @@ final class RemoteReader {
 
     /** An object that is no larger than one uncompressed chunk takes a single GET. See journal/latency-targets.md. */
     private CompletableFuture<SegmentFooter> loadFooter(RemoteReadRequest read, RemoteSegment segment) {
-        if (segment.objectSizeBytes() > chunkBytes || segment.sizeBytes() > maxRangeBytes) {
+        if (segment.objectSizeBytes() > chunkBytes) {
             return catalog.loadFooter(read.chain(), segment, read.clientKey());
         }
         return catalog.loadFooter(
@@ -84,10 +74,11 @@ final class RemoteReader {
 
     private CompletableFuture<ByteBuf> readSegment(RemoteReadRequest read, SegmentFooter footer) {
         ReadAhead.ReadStream stream = readAhead.findStream(read.chain().partitionId(), read.offset());
-        if (stream != null) {
+        int firstIndex = footer.findChunkIndex(read.offset());
+        // Once the window can cover a read, a GET for what it lacks would only be a small one.
+        if (stream != null && (stream.readBytes() < 2L * read.maxBytes() || loader.isMissing(footer, firstIndex))) {
             // A first read downloads one chunk, and each further one at most as much as the stream has read.
-            long position =
-                    footer.chunks().get(footer.findChunkIndex(read.offset())).batchPosition();
+            long position = footer.chunks().get(firstIndex).batchPosition();
             loader.requestChunks(
                     footer, position, position + Math.min(read.maxBytes(), stream.readBytes()), read.clientKey());
         }
@@ -96,65 +87,14 @@ final class RemoteReader {
 
     private CompletableFuture<ByteBuf> deliverChunks(
             RemoteReadRequest read, SegmentFooter footer, ReadAhead.@Nullable ReadStream stream) {
-        int firstIndex = footer.findChunkIndex(read.offset());
-        return loader.retainChunks(
-                        footer, firstIndex, Math.max(1, read.maxBytes()), read.limitOffset(), read.clientKey())
-                .thenCompose(chunks -> {
-                    BatchSelection selection = new BatchSelection(read);
-                    return executor.runCachedDelivery(
-                                    read.clientKey(), read.maxBytes(), () -> selection.copyBatches(chunks))
-                            .whenComplete((_, _) -> chunks.forEach(ByteBuf::release))
-                            .thenApply(batches -> {
-                                deliveredBytes.add(batches.readableBytes());
-                                loader.recordRead(footer, firstIndex, selection.endOffset);
-                                readAhead.recordRead(
-                                        read, stream, footer, selection.endOffset, batches.readableBytes());
-                                return batches;
-                            });
+        return chunkReader
+                .readBatches(footer, read.offset(), read.limitOffset(), read.maxBytes(), read.clientKey())
+                .thenApply(batches -> {
+                    int sizeBytes = batches.buffer().readableBytes();
+                    deliveredBytes.add(sizeBytes);
+                    chunkReader.recordRead(footer, read.offset(), batches.endOffset());
+                    readAhead.recordRead(read, stream, footer, batches.endOffset(), sizeBytes);
+                    return batches.buffer();
                 });
-    }
-
-    /** Selects the batches of one read from consecutive chunks. */
-    private final class BatchSelection {
-        private final RemoteReadRequest read;
-        private int sizeBytes;
-        private boolean complete;
-        long endOffset;
-
-        BatchSelection(RemoteReadRequest read) {
-            this.read = read;
-        }
-
-        ByteBuf copyBatches(List<ByteBuf> chunks) {
-            List<ByteBuf> slices = new ArrayList<>();
-            for (int index = 0; index < chunks.size() && !complete; index++) {
-                slices.add(selectBatches(chunks.get(index)));
-            }
-            ByteBuf batches = allocator.buffer(sizeBytes);
-            // Copying from a new view leaves the internal state of the shared chunk untouched.
-            slices.forEach(slice -> batches.writeBytes(slice.nioBuffer()));
-            return batches;
-        }
-
-        private ByteBuf selectBatches(ByteBuf chunk) {
-            int startIndex = 0;
-            int index = 0;
-            while (index < chunk.writerIndex()) {
-                int batchBytes = RecordBatches.getSizeBytes(chunk, index);
-                long batchEndOffset = RecordBatches.getEndOffset(chunk, index);
-                if (batchEndOffset <= read.offset()) {
-                    startIndex = index + batchBytes;
-                } else if (sizeBytes > 0
-                        && (batchEndOffset > read.limitOffset() || (long) sizeBytes + batchBytes > read.maxBytes())) {
-                    complete = true;
-                    break;
-                } else {
-                    sizeBytes += batchBytes;
-                    endOffset = batchEndOffset;
-                }
-                index += batchBytes;
-            }
-            return chunk.slice(startIndex, index - startIndex);
-        }
     }
 }

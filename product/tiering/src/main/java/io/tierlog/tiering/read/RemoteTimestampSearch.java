@@ -1,7 +1,6 @@
 package io.tierlog.tiering.read;
 
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.Unpooled;
 import io.tierlog.common.OffsetRange;
 import io.tierlog.metadata.PageReference;
 import io.tierlog.metadata.RemoteSegment;
@@ -41,15 +40,19 @@ final class RemoteTimestampSearch {
 
     private final ColdExecutor executor;
     private final RemoteCatalog catalog;
-    private final ChunkLoader loader;
+    private final ChunkReader chunkReader;
     private final RemoteChain chain;
     private final OffsetRange range;
 
     RemoteTimestampSearch(
-            ColdExecutor executor, RemoteCatalog catalog, ChunkLoader loader, RemoteChain chain, OffsetRange range) {
+            ColdExecutor executor,
+            RemoteCatalog catalog,
+            ChunkReader chunkReader,
+            RemoteChain chain,
+            OffsetRange range) {
         this.executor = executor;
         this.catalog = catalog;
-        this.loader = loader;
+        this.chunkReader = chunkReader;
         this.chain = chain;
         this.range = range;
     }
@@ -102,18 +105,18 @@ final class RemoteTimestampSearch {
 
     private CompletableFuture<Optional<TimestampMatch>> searchChunk(Node node, ChunkSearch search) {
         SegmentFooter footer = Objects.requireNonNull(node.footer());
-        int index = footer.findChunkIndex(node.offsets().startOffset());
-        return loader.retainChunks(footer, index, 1, Long.MAX_VALUE, CLIENT_KEY).thenCompose(chunks -> {
-            ByteBuf batches = chunks.getFirst();
-            return executor.runTask(
-                            CLIENT_KEY,
-                            batches.readableBytes(),
-                            // The view keeps a concurrent reader's use of the chunk's internal state out of this
-                            // search.
-                            () -> Optional.ofNullable(
-                                    search.searchBatches(Unpooled.wrappedBuffer(batches.nioBuffer()))))
-                    .whenComplete((_, _) -> batches.release());
-        });
+        OffsetRange offsets = node.offsets();
+        int sizeBytes = footer.chunks()
+                .get(footer.findChunkIndex(offsets.startOffset()))
+                .block()
+                .sizeBytes();
+        return chunkReader
+                .readBatches(footer, offsets.startOffset(), offsets.endOffset(), sizeBytes, CLIENT_KEY)
+                .thenCompose(batches -> executor.runTask(
+                                CLIENT_KEY,
+                                sizeBytes,
+                                () -> Optional.ofNullable(search.searchBatches(batches.buffer())))
+                        .whenComplete((_, _) -> batches.buffer().release()));
     }
 
     private List<Node> createTopNodes() {
