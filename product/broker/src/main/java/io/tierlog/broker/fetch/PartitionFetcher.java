@@ -23,12 +23,9 @@ import java.util.function.Supplier;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
 
-/** One partition of a read session: it decides what a fetch returns for it. Owned by the partition's shard. */
+/** One partition of a read session: it carries out the {@link FetchPlan} of each round. Owned by the partition's shard. */
 final class PartitionFetcher implements ServedPartition.Watcher, OffsetReader {
-    /** A consumer's position in one partition. */
-    record Position(long fetchOffset, int leaderEpoch, int lastFetchedEpoch, int maxBytes) {}
-
-    private static final long NO_FETCH = -1;
+    private static final long NOT_REPORTED = Long.MIN_VALUE;
 
     private final SessionPartitionSet partitionSet;
     private final PartitionLookup partitions;
@@ -36,21 +33,16 @@ final class PartitionFetcher implements ServedPartition.Watcher, OffsetReader {
     private final ResponseBuffers buffers;
     private final PendingColdReads coldReads;
     private final PartitionId partitionId;
-    private Position position;
+    private FetchPosition position;
     private @Nullable ServedPartition partition;
     private int watcherIndex;
-    private long reportedHighWatermark = Long.MIN_VALUE;
+    private long reportedHighWatermark = NOT_REPORTED;
     private long reportedLogStartOffset;
-    /** Proves, once complete, that this node was current after the consumer requested an offset outside its log. */
-    private @Nullable CompletableFuture<?> confirmation;
+    private @Nullable OutOfRangeProof proof;
 
     /** The result of a cold read at the position, on the heap, if it reached the read limit without a record. */
     private @Nullable ByteBuf emptyBatches;
 
-    /** The fetch whose rounds have used the {@link #confirmation}, or {@link #NO_FETCH}. */
-    private long confirmedFetchIndex = NO_FETCH;
-
-    private int confirmedEpoch;
     private boolean queued;
     private boolean closed;
 
@@ -61,7 +53,7 @@ final class PartitionFetcher implements ServedPartition.Watcher, OffsetReader {
             ResponseBuffers buffers,
             PendingColdReads coldReads,
             PartitionId partitionId,
-            Position position) {
+            FetchPosition position) {
         this.partitionSet = partitionSet;
         this.partitions = partitions;
         this.loop = loop;
@@ -71,10 +63,10 @@ final class PartitionFetcher implements ServedPartition.Watcher, OffsetReader {
         this.position = position;
     }
 
-    void setPosition(Position newPosition) {
+    void setPosition(FetchPosition newPosition) {
         position = newPosition;
         emptyBatches = null;
-        cancelConfirmation();
+        cancelProof();
         markChanged();
     }
 
@@ -91,7 +83,7 @@ final class PartitionFetcher implements ServedPartition.Watcher, OffsetReader {
 
     void closeFetcher() {
         closed = true;
-        cancelConfirmation();
+        cancelProof();
         if (partition != null) {
             partition.removeWatcher(this);
             partition = null;
@@ -119,13 +111,36 @@ final class PartitionFetcher implements ServedPartition.Watcher, OffsetReader {
 
     /** Adds this partition's entry to {@code result}, and returns whether the next round must examine it again. */
     boolean evaluatePartition(ShardFetchResult result) {
-        try {
-            queued = !closed && evaluatePosition(resolvePartition(), result);
-        } catch (RequestException e) {
-            result.requireImmediateResponse();
-            addError(result, e.getError());
-            queued = true;
+        if (closed) {
+            return false;
         }
+        ServedPartition current;
+        try {
+            current = resolvePartition();
+        } catch (RequestException e) {
+            addError(result, e.getError(), RoundOutcome.ACTION_REQUIRED);
+            return true;
+        }
+        int maxBytes = Math.min(position.maxBytes(), result.getRemainingBytes());
+        FetchPlan plan = FetchPlanner.planFetch(
+                current,
+                partitions.getImage(),
+                position,
+                result.getOptions(),
+                offset -> buffers.limitReadBytes(current, offset, maxBytes, result.getRecordBytes()));
+        switch (plan) {
+            case FetchPlan.TailRead read -> readTailRecords(current, read, result);
+            case FetchPlan.ColdRead read -> readColdRecords(current, read, maxBytes, result);
+            case FetchPlan.AwaitRecords() -> addRecords(result, current, Unpooled.EMPTY_BUFFER, List.of());
+            case FetchPlan.SkipGap(long endOffset) -> addEmptyBatches(result, current, createGapEndBatch(endOffset));
+            case FetchPlan.AwaitLeadership() -> addError(result, Errors.NOT_LEADER_OR_FOLLOWER, RoundOutcome.CAUGHT_UP);
+            case FetchPlan.ProveOutOfRange(var evidence) -> proveOutOfRange(current, evidence, result);
+            case FetchPlan.OutOfRange() -> addInstruction(result, current, Errors.OFFSET_OUT_OF_RANGE, null, -1);
+            case FetchPlan.Diverged(LogPosition epochEnd) -> addInstruction(result, current, Errors.NONE, epochEnd, -1);
+            case FetchPlan.Redirect(int replicaId) -> addInstruction(result, current, Errors.NONE, null, replicaId);
+            case FetchPlan.Refuse(Errors error) -> addError(result, error, RoundOutcome.ACTION_REQUIRED);
+        }
+        queued = !(plan instanceof FetchPlan.AwaitRecords);
         return queued;
     }
 
@@ -135,72 +150,7 @@ final class PartitionFetcher implements ServedPartition.Watcher, OffsetReader {
             current.addWatcher(this);
             partition = current;
         }
-        if (partition.getTopic().isDeleted()) {
-            throw new RequestException(
-                    Errors.UNKNOWN_TOPIC_OR_PARTITION, "The topic of %s is deleted".formatted(partition));
-        }
         return partition;
-    }
-
-    private boolean evaluatePosition(ServedPartition current, ShardFetchResult result) {
-        ReadSession.FetchOptions options = result.getOptions();
-        boolean hasRack = options.allowFollower() && !options.clientRack().isEmpty();
-        if (hasRack && current.isReadableFollower()) {
-            current.checkLeaderEpoch(position.leaderEpoch());
-        } else {
-            current.checkLeader(position.leaderEpoch());
-        }
-        Leadership leadership = current.getLeadership();
-        if (leadership != null && !leadership.isEpochMarkerCommitted() && leadership.hasMinimumIsr()) {
-            // The high watermark may be lower than the previous leader's until the epoch marker commits.
-            addError(result, Errors.NOT_LEADER_OR_FOLLOWER);
-            return true;
-        }
-        if (current.getRemoteLog().skipPredecessors(position.fetchOffset())
-                < current.getRemoteLog().logStartOffset()) {
-            return evaluateOffsetBelowLog(current, result);
-        }
-        if (leadership != null
-                && position.lastFetchedEpoch() >= 0
-                && position.lastFetchedEpoch() < current.getState().leaderEpoch()) {
-            LogPosition epochEnd = ClientEpochs.findEpochEnd(
-                    current.getRecords(), current.getState().leaderEpoch(), position.lastFetchedEpoch());
-            if (epochEnd.endOffset() < position.fetchOffset()) {
-                if (!leadership.isEpochMarkerCommitted()) {
-                    // A successor with a longer log may have committed these records.
-                    addError(result, Errors.NOT_LEADER_OR_FOLLOWER);
-                    return true;
-                }
-                return addImmediateResult(result, current, Errors.NONE, epochEnd, -1);
-            }
-        }
-        long offset = current.getRemoteLog().skipGaps(position.fetchOffset());
-        long limitOffset = current.getRecords().getReadLimitOffset(options.readCommitted());
-        if (offset >= limitOffset) {
-            // The committed records stay readable, but only another leader can have later ones.
-            current.checkNotIsolated();
-        }
-        if (offset > current.getRecords().getEndOffset()) {
-            return proveOutOfRange(current, result, false);
-        }
-        int preferredReplicaId = leadership != null && hasRack && options.allowRedirect()
-                ? findPreferredReplica(current, options.clientRack())
-                : -1;
-        if (preferredReplicaId >= 0) {
-            return addImmediateResult(result, current, Errors.NONE, null, preferredReplicaId);
-        }
-        if (offset > position.fetchOffset()
-                && offset == limitOffset
-                && !partitions.getImage().unpublishedGaps().containsKey(partitionId)) {
-            addEmptyBatches(result, current, createGapEndBatch(offset));
-            return true;
-        }
-        if (offset >= limitOffset) {
-            addRecords(result, current, Unpooled.EMPTY_BUFFER, List.of());
-            return false;
-        }
-        readRecords(current, offset, result);
-        return true;
     }
 
     /**
@@ -218,42 +168,28 @@ final class PartitionFetcher implements ServedPartition.Watcher, OffsetReader {
                 result, current, isIncluded ? unpooledBatches.retainedDuplicate() : Unpooled.EMPTY_BUFFER, List.of());
     }
 
-    private void readRecords(ServedPartition current, long offset, ShardFetchResult result) {
-        int maxBytes = Math.min(position.maxBytes(), result.getRemainingBytes());
-        int tailBytes = buffers.limitReadBytes(current, offset, maxBytes, result.getRecordBytes());
-        TailRange range = current.getRecords()
-                .findTailRange(offset, tailBytes, result.getOptions().readCommitted());
-        if (range == null) {
-            readColdRecords(current, offset, maxBytes, result);
-        } else {
-            readTailRecords(current, offset, range, result);
-        }
-    }
-
-    private void readTailRecords(ServedPartition current, long offset, TailRange range, ShardFetchResult result) {
-        boolean readCommitted = result.getOptions().readCommitted();
-        long endOffset = range.getEndOffset();
-        if (endOffset < current.getRecords().getReadLimitOffset(readCommitted)) {
-            result.markBacklogged();
+    private void readTailRecords(ServedPartition current, FetchPlan.TailRead read, ShardFetchResult result) {
+        if (read.hasRemainder()) {
+            result.addOutcome(RoundOutcome.BACKLOGGED);
         }
         ByteBuf records = collectRecords(
                 result,
-                range.getSizeBytes(),
-                () -> buffers.copyRange(current, offset, range, result.getRecordBytes(), this));
+                read.range().getSizeBytes(),
+                () -> buffers.copyRange(current, read.offset(), read.range(), result.getRecordBytes(), this));
         addRecords(
                 result,
                 current,
                 records,
-                readCommitted && records.isReadable()
-                        ? current.getRecords().listAbortedTransactions(new OffsetRange(offset, endOffset))
+                result.getOptions().readCommitted() && records.isReadable()
+                        ? current.getRecords()
+                                .listAbortedTransactions(new OffsetRange(read.offset(), read.range().getEndOffset()))
                         : List.of());
     }
 
-    private void readColdRecords(ServedPartition current, long offset, int maxBytes, ShardFetchResult result) {
+    private void readColdRecords(
+            ServedPartition current, FetchPlan.ColdRead plan, int maxBytes, ShardFetchResult result) {
         if (emptyBatches != null
-                && current.getRemoteLog().skipGaps(RecordBatches.findEndOffset(emptyBatches))
-                        >= current.getRecords()
-                                .getReadLimitOffset(result.getOptions().readCommitted())) {
+                && current.getRemoteLog().skipGaps(RecordBatches.findEndOffset(emptyBatches)) >= plan.limitOffset()) {
             addEmptyBatches(result, current, emptyBatches);
             return;
         }
@@ -262,7 +198,7 @@ final class PartitionFetcher implements ServedPartition.Watcher, OffsetReader {
                 partitionSet.getClient(),
                 this,
                 current,
-                offset,
+                plan.offset(),
                 position.maxBytes(),
                 result.getOptions().readCommitted(),
                 round);
@@ -270,21 +206,18 @@ final class PartitionFetcher implements ServedPartition.Watcher, OffsetReader {
             ByteBuf batches = read.takeBatches(read.getSizeBytes(Integer.MAX_VALUE), position.maxBytes(), round);
             emptyBatches = Unpooled.wrappedBuffer(ByteBufUtil.getBytes(batches));
             batches.release();
-            readColdRecords(current, offset, maxBytes, result);
+            readColdRecords(current, plan, maxBytes, result);
             return;
         }
         round.countColdPartition();
-        result.markBacklogged();
         int sizeBytes = read.getSizeBytes(maxBytes);
         if (sizeBytes == 0) {
             read.addFetcher(this);
-            if (read.isRepeated()) {
-                result.markAwaitingConfirmation();
-            }
-            result.markAwaitingRecords();
+            result.addOutcome(read.isRepeated() ? RoundOutcome.BLOCKED : RoundOutcome.LOADING);
             addRecords(result, current, Unpooled.EMPTY_BUFFER, List.of());
             return;
         }
+        result.addOutcome(RoundOutcome.BACKLOGGED);
         List<AbortedTransaction> aborted = read.getAbortedTransactions();
         // The whole result stays allocated, even if the response has only its first batches.
         ByteBuf records = collectRecords(
@@ -292,7 +225,7 @@ final class PartitionFetcher implements ServedPartition.Watcher, OffsetReader {
                 sizeBytes,
                 () -> buffers.takeBatches(
                         current,
-                        offset,
+                        plan.offset(),
                         read.getSizeBytes(Integer.MAX_VALUE),
                         result.getRecordBytes(),
                         this,
@@ -303,71 +236,32 @@ final class PartitionFetcher implements ServedPartition.Watcher, OffsetReader {
     /** Counts {@code sizeBytes} if the round accepts them, and returns them unless it only measures or has no memory. */
     private ByteBuf collectRecords(ShardFetchResult result, int sizeBytes, Supplier<@Nullable ByteBuf> source) {
         if (!result.acceptsRecords(sizeBytes, position.maxBytes())) {
-            result.markBacklogged();
+            result.addOutcome(RoundOutcome.BACKLOGGED);
             return Unpooled.EMPTY_BUFFER;
         }
         ByteBuf records = result.takesRecords() ? source.get() : Unpooled.EMPTY_BUFFER;
         if (records == null) {
-            result.markBacklogged();
-            result.markAwaitingRecords();
+            result.addOutcome(RoundOutcome.LOADING);
             return Unpooled.EMPTY_BUFFER;
         }
         result.countRecords(sizeBytes);
         return records;
     }
 
-    /** A removed offset is out of range for good. A hidden one may have been undeleted since this replica left the ISR. */
-    private boolean evaluateOffsetBelowLog(ServedPartition current, ShardFetchResult result) {
-        if (current.getRemoteLog().skipPredecessors(position.fetchOffset())
-                >= current.getRemoteLog().getRetainedStartOffset()) {
-            current.checkNotIsolated();
-            return proveOutOfRange(current, result, true);
+    private void proveOutOfRange(ServedPartition current, OutOfRangeProof.Evidence evidence, ShardFetchResult result) {
+        OutOfRangeProof.Status status = proof == null
+                ? OutOfRangeProof.Status.INVALID
+                : proof.claimProof(current.getState().leaderEpoch(), result.getFetchIndex());
+        if (status == OutOfRangeProof.Status.PROVEN) {
+            addInstruction(result, current, Errors.OFFSET_OUT_OF_RANGE, null, -1);
+            return;
         }
-        return addImmediateResult(result, current, Errors.OFFSET_OUT_OF_RANGE, null, -1);
-    }
-
-    /** Reports an offset as out of range only with proof, because the consumer reacts by skipping records. */
-    private boolean proveOutOfRange(ServedPartition current, ShardFetchResult result, boolean isHidden) {
-        Leadership leadership = current.getLeadership();
-        if (confirmation != null && confirmation.isDone()) {
-            boolean proven = !confirmation.isCompletedExceptionally()
-                    && confirmedEpoch == current.getState().leaderEpoch();
-            // The fetch may continue for another partition, so the proof holds for all of its rounds.
-            if (proven && (confirmedFetchIndex == NO_FETCH || confirmedFetchIndex == result.getFetchIndex())) {
-                confirmedFetchIndex = result.getFetchIndex();
-                return addImmediateResult(result, current, Errors.OFFSET_OUT_OF_RANGE, null, -1);
-            }
-            confirmation = null;
+        if (status == OutOfRangeProof.Status.INVALID) {
+            proof = evidence == OutOfRangeProof.Evidence.NONE
+                    ? null
+                    : new OutOfRangeProof(evidence, current, partitions, loop, this::markChanged);
         }
-        if (confirmation == null && (isHidden || (leadership != null && leadership.hasMinimumIsr()))) {
-            confirmedEpoch = current.getState().leaderEpoch();
-            confirmedFetchIndex = NO_FETCH;
-            confirmation = leadership != null && leadership.hasMinimumIsr()
-                    ? leadership.confirmLeadership()
-                    : Futures.completeOn(loop, partitions.confirmImage());
-            loop.handleCompletion(confirmation, ignored -> markChanged(), failure -> markChanged());
-        }
-        if (confirmation != null) {
-            result.markAwaitingConfirmation();
-        }
-        addError(result, Errors.NOT_LEADER_OR_FOLLOWER);
-        return true;
-    }
-
-    /** Returns an in-sync follower in the client's rack, unless the leader is there, or -1. */
-    private int findPreferredReplica(ServedPartition current, String clientRack) {
-        List<Integer> brokersInRack = current.getState().isr().stream()
-                .filter(brokerId -> {
-                    BrokerRegistration broker = partitions.getImage().getBroker(brokerId);
-                    return broker != null
-                            && broker.status() == BrokerRegistration.Status.ACTIVE
-                            && clientRack.equals(broker.rack());
-                })
-                .toList();
-        return brokersInRack.isEmpty()
-                        || brokersInRack.contains(current.getState().leaderId())
-                ? -1
-                : brokersInRack.getFirst();
+        addError(result, Errors.NOT_LEADER_OR_FOLLOWER, proof == null ? RoundOutcome.CAUGHT_UP : RoundOutcome.BLOCKED);
     }
 
     private void addRecords(
@@ -395,14 +289,15 @@ final class PartitionFetcher implements ServedPartition.Watcher, OffsetReader {
         }
     }
 
-    private boolean addImmediateResult(
+    /** Adds a result that makes the consumer change its position or its replica. */
+    private void addInstruction(
             ShardFetchResult result,
             ServedPartition current,
             Errors error,
             @Nullable LogPosition divergingPosition,
             int preferredReplicaId) {
-        reportedHighWatermark = Long.MIN_VALUE;
-        result.requireImmediateResponse();
+        reportedHighWatermark = NOT_REPORTED;
+        result.addOutcome(RoundOutcome.ACTION_REQUIRED);
         result.addEntry(
                 new ReadSession.PartitionRead(
                         partitionId,
@@ -415,22 +310,21 @@ final class PartitionFetcher implements ServedPartition.Watcher, OffsetReader {
                         current.getRecords().getReportedStableOffset(),
                         List.of()),
                 0);
-        return true;
     }
 
-    /** Adds an error. The fetch keeps waiting unless the result requires an immediate response. */
-    private void addError(ShardFetchResult result, Errors error) {
-        reportedHighWatermark = Long.MIN_VALUE;
+    private void addError(ShardFetchResult result, Errors error, RoundOutcome outcome) {
+        reportedHighWatermark = NOT_REPORTED;
+        result.addOutcome(outcome);
         result.addEntry(
                 new ReadSession.PartitionRead(
                         partitionId, error, -1, -1, Unpooled.EMPTY_BUFFER, null, -1, -1, List.of()),
                 0);
     }
 
-    private void cancelConfirmation() {
-        if (confirmation != null) {
-            confirmation.cancel(false);
-            confirmation = null;
+    private void cancelProof() {
+        if (proof != null) {
+            proof.cancelProof();
+            proof = null;
         }
     }
 }

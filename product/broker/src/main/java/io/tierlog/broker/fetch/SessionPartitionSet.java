@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 /** The partitions of one read session that one shard owns, and which of them have changed. Owned by that shard. */
 final class SessionPartitionSet {
     /** A new position in a partition, or with null its removal from the session. */
-    record Update(PartitionId partitionId, PartitionFetcher.@Nullable Position position) {}
+    record Update(PartitionId partitionId, @Nullable FetchPosition position) {}
 
     private final PartitionLookup partitions;
     private final EventLoop loop;
@@ -100,7 +100,7 @@ final class SessionPartitionSet {
     }
 
     private void applyUpdate(Update update) {
-        PartitionFetcher.Position position = update.position();
+        FetchPosition position = update.position();
         if (position != null && !closed) {
             fetchers.computeIfAbsent(
                             update.partitionId(),

@@ -15,10 +15,7 @@ final class ShardFetchResult {
     private final List<Entry> entries = new ArrayList<>();
     private final ColdReadRound coldReadRound = new ColdReadRound();
     private long recordBytes;
-    private boolean immediateResponseRequired;
-    private boolean backlogged;
-    private boolean awaitingRecords;
-    private boolean awaitingConfirmation;
+    private RoundOutcome outcome = RoundOutcome.CAUGHT_UP;
 
     /** Creates a round that reads up to {@code maxBytes}, or without {@code takesRecords} only measures them. */
     ShardFetchResult(long fetchIndex, ReadSession.FetchOptions options, boolean takesRecords, int maxBytes) {
@@ -74,39 +71,11 @@ final class ShardFetchResult {
         return entries;
     }
 
-    /** Notes a result that the client must act on, which ends the fetch at once. */
-    void requireImmediateResponse() {
-        immediateResponseRequired = true;
+    void addOutcome(RoundOutcome partitionOutcome) {
+        outcome = outcome.combineWith(partitionOutcome);
     }
 
-    boolean isImmediateResponseRequired() {
-        return immediateResponseRequired;
-    }
-
-    /** Notes that more records are available than the round returns, so waiting would gain nothing. */
-    void markBacklogged() {
-        backlogged = true;
-    }
-
-    boolean isBacklogged() {
-        return backlogged;
-    }
-
-    /** Notes that existing records wait for a cold read or for memory. */
-    void markAwaitingRecords() {
-        awaitingRecords = true;
-    }
-
-    boolean isAwaitingRecords() {
-        return awaitingRecords;
-    }
-
-    /** Notes a confirmation or a repeated cold read, for which the fetch waits even if it has other records. */
-    void markAwaitingConfirmation() {
-        awaitingConfirmation = true;
-    }
-
-    boolean isAwaitingConfirmation() {
-        return awaitingConfirmation;
+    RoundOutcome getOutcome() {
+        return outcome;
     }
 }

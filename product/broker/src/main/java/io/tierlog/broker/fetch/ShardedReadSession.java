@@ -28,6 +28,14 @@ public final class ShardedReadSession implements ReadSession {
     /** How long a fetch may outlast its {@code maxWaitMs} for a cold read, memory or a confirmation. */
     private static final Duration GRACE_PERIOD = Duration.ofMillis(1_500);
 
+    private enum RoundState {
+        IDLE,
+        SCHEDULED,
+        RUNNING,
+        /** A partition has changed during the running round, which may have examined it already. */
+        OUTDATED
+    }
+
     private final Clock clock;
     private final RandomGenerator random;
     private final LongSupplier roundIntervalNanos;
@@ -41,8 +49,7 @@ public final class ShardedReadSession implements ReadSession {
     private long fetchCount;
     private long nextRoundNanos;
     private int pendingRoundCount;
-    private boolean roundScheduled;
-    private boolean changed;
+    private RoundState roundState = RoundState.IDLE;
     private boolean closed;
 
     public ShardedReadSession(
@@ -65,7 +72,7 @@ public final class ShardedReadSession implements ReadSession {
             PartitionId partitionId, long fetchOffset, int leaderEpoch, int lastFetchedEpoch, int maxBytes) {
         addUpdate(new SessionPartitionSet.Update(
                 partitionId,
-                new PartitionFetcher.Position(fetchOffset, leaderEpoch, lastFetchedEpoch, Math.max(maxBytes, 0))));
+                new FetchPosition(fetchOffset, leaderEpoch, lastFetchedEpoch, Math.max(maxBytes, 0))));
     }
 
     @Override
@@ -107,11 +114,13 @@ public final class ShardedReadSession implements ReadSession {
 
     /** Starts a round at the end of the loop iteration, or when the pacing allows. */
     private void requestRound() {
-        changed = true;
-        if (fetch == null || roundScheduled || pendingRoundCount > 0) {
+        if (roundState == RoundState.RUNNING) {
+            roundState = RoundState.OUTDATED;
+        }
+        if (fetch == null || roundState != RoundState.IDLE) {
             return;
         }
-        roundScheduled = true;
+        roundState = RoundState.SCHEDULED;
         long delayNanos = nextRoundNanos - clock.getMonotonicNanos();
         if (delayNanos > 0) {
             loop.schedule(delayNanos, this::startRound);
@@ -121,12 +130,12 @@ public final class ShardedReadSession implements ReadSession {
     }
 
     private void startRound() {
-        roundScheduled = false;
         Fetch current = fetch;
         if (current == null) {
+            roundState = RoundState.IDLE;
             return;
         }
-        changed = false;
+        roundState = RoundState.RUNNING;
         nextRoundNanos = clock.getMonotonicNanos() + roundIntervalNanos.getAsLong();
         int usedShardCount = (int) shards.stream().filter(handle -> handle.used).count();
         boolean takesRecords = current.takesRecords;
@@ -154,38 +163,32 @@ public final class ShardedReadSession implements ReadSession {
         Collections.rotate(results, results.size() < 2 ? 0 : random.nextInt(results.size()));
         results.forEach(result ->
                 result.getEntries().forEach(entry -> entries.put(entry.read().partitionId(), entry)));
+        long recordBytes = 0;
+        RoundOutcome outcome = RoundOutcome.CAUGHT_UP;
+        for (ShardFetchResult result : results) {
+            recordBytes += result.getRecordBytes();
+            outcome = outcome.combineWith(result.getOutcome());
+        }
+        results.clear();
         if (fetch == null) {
             releaseRecords();
         } else {
-            evaluateRounds(fetch, tookRecords);
+            finishRound(fetch, outcome, recordBytes, tookRecords);
         }
-        results.clear();
     }
 
-    private void evaluateRounds(Fetch current, boolean tookRecords) {
-        long recordBytes = 0;
-        boolean immediateResponseRequired = false;
-        boolean backlogged = false;
-        boolean awaitingRecords = false;
-        boolean awaitingConfirmation = false;
-        for (ShardFetchResult result : results) {
-            recordBytes += result.getRecordBytes();
-            immediateResponseRequired |= result.isImmediateResponseRequired();
-            backlogged |= result.isBacklogged();
-            awaitingRecords |= result.isAwaitingRecords();
-            awaitingConfirmation |= result.isAwaitingConfirmation();
-        }
-        if (backlogged) {
+    private void finishRound(Fetch current, RoundOutcome outcome, long recordBytes, boolean tookRecords) {
+        boolean isOutdated = roundState == RoundState.OUTDATED;
+        roundState = RoundState.IDLE;
+        if (outcome.hasBacklog()) {
             nextRoundNanos = clock.getMonotonicNanos();
         }
-        boolean satisfied = immediateResponseRequired
-                || (recordBytes > 0 && (backlogged || recordBytes >= current.options.minBytes()));
-        boolean extended = !current.graceExpired
-                && (awaitingConfirmation || (awaitingRecords && recordBytes == 0 && !immediateResponseRequired));
-        if (extended || !(satisfied || current.expired)) {
+        if (!current.phase.endsFetch(outcome, recordBytes, current.options.minBytes())) {
+            // Records that a round has taken in vain are only measured from then on.
+            current.takesRecords &= recordBytes == 0;
             releaseRecords();
             current.startTimer();
-            if (changed) {
+            if (isOutdated) {
                 requestRound();
             }
         } else if (tookRecords || recordBytes == 0) {
@@ -274,30 +277,28 @@ public final class ShardedReadSession implements ReadSession {
         private final Consumer<List<PartitionRead>> callback;
         private final int maxBytes;
         private final long startNanos = clock.getMonotonicNanos();
-        /** False while the rounds only measure whether {@code minBytes} are available. */
+        /** Whether the next round takes the records, or only measures whether they would end the fetch. */
         private boolean takesRecords;
 
-        private boolean expired;
-        private boolean graceExpired;
+        private FetchPhase phase;
         private @Nullable Timer timer;
 
         Fetch(FetchOptions options, Consumer<List<PartitionRead>> callback) {
             this.options = options;
             this.callback = callback;
             this.maxBytes = Math.clamp(options.maxBytes(), 0, MAX_RESPONSE_BYTES);
-            this.expired = options.maxWaitMs() <= 0 || options.minBytes() <= 0;
-            this.takesRecords = expired || options.minBytes() == 1;
+            this.phase = options.maxWaitMs() <= 0 || options.minBytes() <= 0 ? FetchPhase.GRACE_PERIOD : FetchPhase.WAITING;
+            this.takesRecords = phase != FetchPhase.WAITING || options.minBytes() == 1;
         }
 
         void startTimer() {
             if (timer == null) {
-                long delayNanos = expired
+                long delayNanos = phase != FetchPhase.WAITING
                         ? GRACE_PERIOD.toNanos()
                         : TimeUnit.MILLISECONDS.toNanos(options.maxWaitMs()) - (clock.getMonotonicNanos() - startNanos);
                 timer = loop.schedule(Math.max(delayNanos, 0), () -> {
                     timer = null;
-                    graceExpired = expired;
-                    expired = true;
+                    phase = phase == FetchPhase.WAITING ? FetchPhase.GRACE_PERIOD : FetchPhase.EXPIRED;
                     takesRecords = true;
                     requestRound();
                 });

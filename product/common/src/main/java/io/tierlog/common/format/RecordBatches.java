@@ -211,6 +211,9 @@ public final class RecordBatches {
 
     /** Returns the size of the first readable batch and of the following ones that fit into {@code limitBytes} with it. */
     public static int findPrefixBytes(ByteBuf batches, int limitBytes) {
+        if (batches.readableBytes() <= limitBytes) {
+            return batches.readableBytes();
+        }
         int sizeBytes = getSizeBytes(batches, batches.readerIndex());
         while (sizeBytes < batches.readableBytes()) {
             int nextSizeBytes = sizeBytes + getSizeBytes(batches, batches.readerIndex() + sizeBytes);
