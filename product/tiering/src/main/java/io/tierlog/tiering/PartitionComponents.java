@@ -5,6 +5,7 @@ import io.tierlog.metadata.rpc.ControllerClient;
 import io.tierlog.storage.RetainedCopies;
 import io.tierlog.tiering.compaction.CompactionResources;
 import io.tierlog.tiering.compaction.PartitionCompactor;
+import io.tierlog.tiering.context.ReadInputs;
 import io.tierlog.tiering.context.TieringInputs;
 import io.tierlog.tiering.health.RetryPolicy;
 import io.tierlog.tiering.health.StoreHealth;
@@ -66,7 +67,7 @@ final class PartitionComponents {
                 .createCounter("tiering_evicted_bytes_total", "Bytes of local segments deleted after their upload.");
     }
 
-    ReplicaReader createReader(TieringInputs replica, PeerReader peers) {
+    ReplicaReader createReader(ReadInputs replica, PeerReader peers) {
         return new ReplicaReader(retryPolicy, health, coldReads, peers, replica);
     }
 

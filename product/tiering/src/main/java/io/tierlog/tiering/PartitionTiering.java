@@ -3,21 +3,16 @@ package io.tierlog.tiering;
 import io.tierlog.metadata.RemoteLog;
 import io.tierlog.metadata.Topic;
 import io.tierlog.metadata.TopicConfig;
-import io.tierlog.storage.TimestampMatch;
-import io.tierlog.tiering.read.ColdReadResult;
+import io.tierlog.tiering.read.HistoryReader;
 import io.tierlog.tiering.retention.RetentionPreview;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /**
  * One replica's history across both tiers. On every replica it closes and evicts the segments that the metadata log has
  * committed; on the leader it also uploads, seals manifest pages and applies retention. Owned by the shard's event
  * loop; futures may complete on any thread.
- *
- * <p>Reads wait for their share of the cold budget and retry while the store or a repair is unavailable. They fail only
- * when the log is closed or the offset has expired; a caller ends a read by cancelling its future.
  */
-public interface PartitionTiering {
+public interface PartitionTiering extends HistoryReader {
     /** The value of {@link #getWriteDelayMs} that refuses the write. */
     int REFUSE_WRITE = -1;
 
@@ -47,26 +42,8 @@ public interface PartitionTiering {
     /** Reports a higher high watermark, or a newly closed or damaged segment. It is on the hot path and must be cheap. */
     void onLogChanged();
 
-    /**
-     * Returns verified, whole batches from the local disk or the store, from the one that contains {@code offset} on: at
-     * least one, none at or above {@code limitOffset}, and otherwise at most {@code maxBytes}. The caller takes or discards them.
-     *
-     * @param offset at or above the log start offset, and not in a gap
-     * @param remoteOnly ignores the local log, which on a read-only leader may have diverged
-     * @param clientKey identifies the client among which the cold budget is shared
-     */
-    CompletableFuture<ColdReadResult> readBatches(
-            long offset, long limitOffset, int maxBytes, boolean remoteOnly, String clientKey);
-
-    /** Like {@link #readBatches}, with the aborted transactions; {@code limitOffset} is at most the last stable offset. */
-    CompletableFuture<ColdReadResult> readStableBatches(
-            long offset, long limitOffset, int maxBytes, boolean remoteOnly, String clientKey);
-    /** Returns the first record in {@code [startOffset, limitOffset)} at or after {@code timestamp}, even a hidden one. */
-    CompletableFuture<Optional<TimestampMatch>> findTimestamp(
-            long timestamp, long startOffset, long limitOffset, boolean remoteOnly);
-
-    /** Returns the first record with the highest timestamp from the log start offset up to {@code limitOffset}. */
-    CompletableFuture<Optional<TimestampMatch>> findMaxTimestamp(long limitOffset, boolean remoteOnly);
+    /** Returns a reader that ignores the local log, which on a read-only leader may have diverged. */
+    HistoryReader getRemoteReader();
 
     /** Returns the producer state that the last remote segment holds, or an empty array if there is none. */
     CompletableFuture<byte[]> readRemoteProducerSnapshot();

@@ -12,11 +12,14 @@ import io.tierlog.storage.LocalSegment;
 import io.tierlog.storage.TimestampMatch;
 import io.tierlog.tiering.compaction.PartitionCompactor;
 import io.tierlog.tiering.context.RemoteChain;
+import io.tierlog.tiering.context.RemoteOnlyInputs;
 import io.tierlog.tiering.pressure.BacklogAge;
 import io.tierlog.tiering.pressure.DiskMonitor;
 import io.tierlog.tiering.pressure.WriteThrottle;
+import io.tierlog.tiering.read.ColdReadRequest;
 import io.tierlog.tiering.read.ColdReadResult;
 import io.tierlog.tiering.read.ColdReads;
+import io.tierlog.tiering.read.HistoryReader;
 import io.tierlog.tiering.read.PeerReader;
 import io.tierlog.tiering.read.ReplicaReader;
 import io.tierlog.tiering.retention.LocalEviction;
@@ -54,6 +57,7 @@ final class ScheduledPartitionTiering implements PartitionTiering, ScrubbedRepli
     private final PartitionComponents components;
     private final PartitionId partitionId;
     private final ReplicaReader reader;
+    private final ReplicaReader remoteReader;
     private final SegmentCloser closer;
     private final LocalEviction eviction;
     private final ReplicaScrubber scrubber;
@@ -89,6 +93,7 @@ final class ScheduledPartitionTiering implements PartitionTiering, ScrubbedRepli
 
         this.throttle = new WriteThrottle(clock.getMonotonicNanos());
         this.reader = components.createReader(this, peers);
+        this.remoteReader = components.createReader(new RemoteOnlyInputs(this), peers);
         this.closer = components.createCloser(this, this::onLogChanged);
         this.eviction = components.createEviction(this, closer);
         this.scrubber = components.createScrubber(this);
@@ -165,30 +170,25 @@ final class ScheduledPartitionTiering implements PartitionTiering, ScrubbedRepli
     }
 
     @Override
-    public CompletableFuture<ColdReadResult> readBatches(
-            long offset, long limitOffset, int maxBytes, boolean remoteOnly, String clientKey) {
-        return reader.readBatches(offset, limitOffset, maxBytes, remoteOnly, false, clientKey);
-    }
-
-    @Override
-    public CompletableFuture<ColdReadResult> readStableBatches(
-            long offset, long limitOffset, int maxBytes, boolean remoteOnly, String clientKey) {
-        return reader.readBatches(offset, limitOffset, maxBytes, remoteOnly, true, clientKey);
+    public CompletableFuture<ColdReadResult> readBatches(ColdReadRequest request) {
+        return reader.readBatches(request);
     }
 
     @Override
     public CompletableFuture<Optional<TimestampMatch>> findTimestamp(
-            long timestamp, long startOffset, long limitOffset, boolean remoteOnly) {
+            long timestamp, long startOffset, long limitOffset) {
         return reader.findTimestamp(
-                timestamp,
-                remoteOnly ? startOffset : Math.max(startOffset, eviction.findSearchStartOffset(timestamp)),
-                limitOffset,
-                remoteOnly);
+                timestamp, Math.max(startOffset, eviction.findSearchStartOffset(timestamp)), limitOffset);
     }
 
     @Override
-    public CompletableFuture<Optional<TimestampMatch>> findMaxTimestamp(long limitOffset, boolean remoteOnly) {
-        return reader.findMaxTimestamp(limitOffset, remoteOnly);
+    public CompletableFuture<Optional<TimestampMatch>> findMaxTimestamp(long limitOffset) {
+        return reader.findMaxTimestamp(limitOffset);
+    }
+
+    @Override
+    public HistoryReader getRemoteReader() {
+        return remoteReader;
     }
 
     @Override
@@ -259,6 +259,7 @@ final class ScheduledPartitionTiering implements PartitionTiering, ScrubbedRepli
             reportBacklog(0);
             shard.removeReplica(this);
             reader.failPendingReads();
+            remoteReader.failPendingReads();
         }
     }
 

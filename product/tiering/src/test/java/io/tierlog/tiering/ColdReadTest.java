@@ -4,13 +4,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.ByteBuf;
 import io.tierlog.common.RequestException;
+import io.tierlog.common.format.Checksums;
+import io.tierlog.metadata.RemoteSegment;
 import io.tierlog.simulatedio.StoreCall.Operation;
 import io.tierlog.simulatedio.StoreFault;
 import io.tierlog.storage.TimestampMatch;
 import io.tierlog.tiering.read.ColdReadConfig;
+import io.tierlog.tiering.read.ColdReadRequest;
 import io.tierlog.tiering.read.ColdReadResult;
+import io.tierlog.tiering.read.HistoryReader;
 import io.tierlog.tiering.scrub.ScrubConfig;
 import io.tierlog.tiering.upload.UploadConfig;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -216,7 +221,7 @@ class ColdReadTest {
                 .mapToObj(client -> fixture.leader
                         .tieredLogs
                         .getFirst()
-                        .readBatches(0, 1000, FETCH_BYTES, false, "client" + client))
+                        .readBatches(new ColdReadRequest(0, 1000, FETCH_BYTES, false, "client" + client)))
                 .toList();
         fixture.simulation.runFor(Duration.ofSeconds(10));
 
@@ -270,6 +275,60 @@ class ColdReadTest {
         fixture.store.getBucket().corruptObject(key, position);
         fixture.checkBatches(0, 30, FETCH_BYTES, fixture.simulation.await(damagedRead));
         assertThat(fixture.leader.tiering.getStatus().damagedObjects()).isEmpty();
+    }
+
+    @Test
+    void refusesAndReportsInvalidBatchesUnderAnIntactChunkChecksum() {
+        TieringFixture fixture = createRemoteHistory(1, 1, 40);
+        String key = fixture.getChain(0).formatSegmentKey(fixture.listEntries(0).getFirst());
+        byte[] original = fixture.store.getBucket().findObject(key);
+        byte[] damaged = original.clone();
+        // Adding the polynomial keeps the CRC32C. Here it changes the base offset, which no batch's CRC covers.
+        byte[] polynomial = {(byte) 0xF1, 0x76, (byte) 0xEC, 0x05, 0x01};
+        int position = 30 * fixture.expectedBatches.getFirst().get(0L).readableBytes();
+        for (int index = 0; index < polynomial.length; index++) {
+            damaged[position + index] ^= polynomial[index];
+        }
+        assertThat(Checksums.computeCrc32c(ByteBuffer.wrap(damaged)))
+                .isEqualTo(Checksums.computeCrc32c(ByteBuffer.wrap(original)));
+        fixture.store.getBucket().putObject(key, damaged);
+
+        long offset = 0;
+        while (offset < 30) {
+            offset = fixture.checkBatches(
+                    0, offset, FETCH_BYTES, fixture.simulation.await(fixture.startRead(0, offset, FETCH_BYTES, "a")));
+        }
+        CompletableFuture<ByteBuf> damagedRead = fixture.startRead(0, 30, FETCH_BYTES, "a");
+        fixture.simulation.runFor(Duration.ofSeconds(30));
+
+        assertThat(damagedRead).isNotDone();
+        assertThat(fixture.leader.tiering.getStatus().damagedObjects()).containsExactly(key);
+        fixture.store.getBucket().putObject(key, original);
+        fixture.checkBatches(0, 30, FETCH_BYTES, fixture.simulation.await(damagedRead));
+        assertThat(fixture.leader.tiering.getStatus().damagedObjects()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 700, 1500, FETCH_BYTES, 16 << 10})
+    void cachesCompressedChunksAndReadsThemInPartsOfAnySize(int maxBytes) {
+        TieringFixture fixture = new TieringFixture(1, "events", 1, SCALED_CONFIG, "local.retention.ms=0");
+        for (int batch = 0; batch < 600; batch++) {
+            int valueBytes = 100 + fixture.random.nextInt(200);
+            fixture.appendBatch(0, TestBatches.createBatch(fixture.random, Compression.NONE, valueBytes, true, 1000));
+        }
+        fixture.writeSegments(0, 1, 1, 10);
+        fixture.waitUntilEvicted();
+        RemoteSegment entry = fixture.listEntries(0).getFirst();
+
+        fixture.checkHistory(0, maxBytes);
+
+        assertThat(entry.objectSizeBytes()).isLessThan(entry.sizeBytes() / 2);
+        assertThat(countDownloadedBytes(fixture)).isLessThan(entry.objectSizeBytes());
+        if (maxBytes > 8 * SCALED_CONFIG.chunkBytes()) {
+            assertThat(fixture.leader.getMetric("tiering_chunk_cache_bytes"))
+                    .as("reads end at the boundaries of chunks, which stay compressed")
+                    .isLessThan(entry.sizeBytes() / 2.0);
+        }
     }
 
     @Test
@@ -369,13 +428,13 @@ class ColdReadTest {
         long limitOffset = batchBoundary == null ? records.size() : batchBoundary;
         List<TimestampMatch> visibleRecords = records.subList((int) startOffset, (int) limitOffset);
         long timestamp = fixture.random.nextLong(1400);
-        boolean remoteOnly = fixture.random.nextInt(4) == 0;
-        assertThat(fixture.simulation.await(tieredLog.findTimestamp(
-                        timestamp, fixture.getRemoteLog(0).logStartOffset(), limitOffset, remoteOnly)))
+        HistoryReader reader = fixture.random.nextInt(4) == 0 ? tieredLog.getRemoteReader() : tieredLog;
+        assertThat(fixture.simulation.await(
+                        reader.findTimestamp(timestamp, fixture.getRemoteLog(0).logStartOffset(), limitOffset)))
                 .isEqualTo(visibleRecords.stream()
                         .filter(match -> match.timestamp() >= timestamp)
                         .findFirst());
-        assertThat(fixture.simulation.await(tieredLog.findMaxTimestamp(limitOffset, remoteOnly)))
+        assertThat(fixture.simulation.await(reader.findMaxTimestamp(limitOffset)))
                 .isEqualTo(visibleRecords.stream()
                         .reduce((first, next) -> next.timestamp() > first.timestamp() ? next : first));
     }

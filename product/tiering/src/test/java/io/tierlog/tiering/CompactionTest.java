@@ -197,7 +197,7 @@ class CompactionTest {
         writeSegment("b");
         assertRecordsAfter(Duration.ofSeconds(65));
         assertThat(fixture.listEntries(0)).hasSize(1);
-        assertThat(fixture.simulation.await(fixture.leader.tieredLogs.getFirst().findMaxTimestamp(4, false)))
+        assertThat(fixture.simulation.await(fixture.leader.tieredLogs.getFirst().findMaxTimestamp(4)))
                 .isEmpty();
     }
 
@@ -617,16 +617,14 @@ class CompactionTest {
         for (long timestamp : List.of(0L, 500_000L, 950_000L, 995_000L)) {
             assertThat(fixture.simulation
                             .await(tiering.findTimestamp(
-                                    timestamp, fixture.getRemoteLog(0).logStartOffset(), endOffset, false))
+                                    timestamp, fixture.getRemoteLog(0).logStartOffset(), endOffset))
                             .map(TimestampMatch::offset))
                     .isEqualTo(expected.stream()
                             .filter(entry -> entry.timestamp() >= timestamp)
                             .findFirst()
                             .map(Entry::offset));
         }
-        assertThat(fixture.simulation
-                        .await(tiering.findMaxTimestamp(endOffset, false))
-                        .map(TimestampMatch::timestamp))
+        assertThat(fixture.simulation.await(tiering.findMaxTimestamp(endOffset)).map(TimestampMatch::timestamp))
                 .isEqualTo(expected.stream().map(Entry::timestamp).max(Long::compare));
     }
 

@@ -22,10 +22,10 @@ class DiscardedObjectReadTest {
         writeSegmentsAndDiscardOne();
         PartitionTiering tiering = fixture.leader.tieredLogs.getFirst();
 
-        assertThat(fixture.simulation.await(tiering.findTimestamp(1001, 0, SEGMENT_COUNT, true)))
+        assertThat(fixture.simulation.await(tiering.getRemoteReader().findTimestamp(1001, 0, SEGMENT_COUNT)))
                 .map(TimestampMatch::offset)
                 .hasValue(2L);
-        assertThat(fixture.simulation.await(tiering.findMaxTimestamp(SEGMENT_COUNT, true)))
+        assertThat(fixture.simulation.await(tiering.getRemoteReader().findMaxTimestamp(SEGMENT_COUNT)))
                 .map(TimestampMatch::offset)
                 .hasValue(SEGMENT_COUNT - 1L);
     }

@@ -6,6 +6,7 @@ import io.tierlog.metadata.RemoteSegment;
 import io.tierlog.simulatedio.SimulatedDisk;
 import io.tierlog.simulatedio.Simulation;
 import io.tierlog.tiering.read.ColdReadConfig;
+import io.tierlog.tiering.read.ColdReadRequest;
 import io.tierlog.tiering.scrub.ScrubConfig;
 import io.tierlog.tiering.upload.UploadConfig;
 import java.time.Duration;
@@ -85,11 +86,17 @@ class DiskPressureTest {
         fixture.waitUntilUploaded();
         RemoteSegment entry = fixture.listEntries(0).getFirst();
         fixture.store.getBucket().removeObject(fixture.getChain(0).formatSegmentKey(entry));
-        fixture.leader.runOnShard(() ->
-                fixture.leader.tieredLogs.getFirst().readBatches(0, entry.endOffset(), VALUE_BYTES, true, "reader"));
+        fixture.leader.runOnShard(() -> fixture.leader
+                .tieredLogs
+                .getFirst()
+                .getRemoteReader()
+                .readBatches(new ColdReadRequest(0, entry.endOffset(), VALUE_BYTES, false, "reader")));
         simulation.runFor(Duration.ofSeconds(5));
-        fixture.leader.runOnShard(() ->
-                fixture.leader.tieredLogs.getFirst().readBatches(0, entry.endOffset(), VALUE_BYTES, true, "reader"));
+        fixture.leader.runOnShard(() -> fixture.leader
+                .tieredLogs
+                .getFirst()
+                .getRemoteReader()
+                .readBatches(new ColdReadRequest(0, entry.endOffset(), VALUE_BYTES, false, "reader")));
         simulation.runUntil(
                 () -> !fixture.leader.tiering.getStatus().damagedObjects().isEmpty());
 

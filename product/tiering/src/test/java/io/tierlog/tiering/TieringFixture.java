@@ -24,6 +24,7 @@ import io.tierlog.storage.WalConfig;
 import io.tierlog.tiering.compaction.CompactorConfig;
 import io.tierlog.tiering.context.RemoteChain;
 import io.tierlog.tiering.read.ColdReadConfig;
+import io.tierlog.tiering.read.ColdReadRequest;
 import io.tierlog.tiering.read.ColdReadResult;
 import io.tierlog.tiering.scrub.ScrubConfig;
 import io.tierlog.tiering.upload.UploadConfig;
@@ -190,7 +191,8 @@ final class TieringFixture {
     CompletableFuture<ByteBuf> startRead(int partition, long offset, int maxBytes, String clientKey) {
         CompletableFuture<ColdReadResult> read = leader.tieredLogs
                 .get(partition)
-                .readBatches(offset, leader.logs.get(partition).getHighWatermark(), maxBytes, false, clientKey);
+                .readBatches(new ColdReadRequest(
+                        offset, leader.logs.get(partition).getHighWatermark(), maxBytes, false, clientKey));
         CompletableFuture<ByteBuf> batches = new CompletableFuture<>();
         Futures.forwardOutcome(read.thenApply(ColdReadResult::takeBatches), batches);
         batches.whenComplete((_, _) -> read.cancel(false));

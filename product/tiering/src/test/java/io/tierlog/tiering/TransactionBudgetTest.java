@@ -7,6 +7,7 @@ import io.netty.buffer.Unpooled;
 import io.tierlog.common.transaction.AbortedTransaction;
 import io.tierlog.common.transaction.TransactionMarkers;
 import io.tierlog.simulatedio.ExpectedFailure;
+import io.tierlog.tiering.read.ColdReadRequest;
 import java.time.Duration;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.record.internal.MemoryRecords;
@@ -32,7 +33,7 @@ class TransactionBudgetTest {
                 .as("uploads of the partition with one transaction")
                 .isZero();
         for (PartitionTiering tiering : fixture.leader.tieredLogs) {
-            var result = fixture.simulation.await(tiering.readStableBatches(0, 2, 4096, false, "reader"));
+            var result = fixture.simulation.await(tiering.readBatches(new ColdReadRequest(0, 2, 4096, true, "reader")));
             result.discardBatches();
             assertThat(result.getAbortedTransactions()).contains(new AbortedTransaction(1, 0, 1));
         }

@@ -10,6 +10,7 @@ import io.tierlog.common.transaction.TransactionMarkers;
 import io.tierlog.metadata.RemoteLog;
 import io.tierlog.metadata.RemoteSegment;
 import io.tierlog.simulatedio.ExpectedFailure;
+import io.tierlog.tiering.read.ColdReadRequest;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.LongStream;
@@ -79,7 +80,7 @@ class TransactionGapTest {
     void changesNoOutcomeAtTheUploadAfterADiscardedObject() {
         discardNewestObjectWithMarkers();
         PartitionTiering tiering = fixture.leader.tieredLogs.getFirst();
-        var earlyRead = tiering.readStableBatches(0, 4, 4096, true, "reader");
+        var earlyRead = tiering.getRemoteReader().readBatches(new ColdReadRequest(0, 4, 4096, true, "reader"));
         fixture.simulation.runFor(Duration.ofSeconds(5));
         fixture.appendRecord(0, 1);
         closeSegment();
@@ -95,7 +96,11 @@ class TransactionGapTest {
     void servesATransactionBeforeADiscardedNewestObjectWithoutAFurtherUpload() {
         discardNewestObjectWithMarkers();
 
-        var read = fixture.leader.tieredLogs.getFirst().readStableBatches(0, 4, 4096, true, "reader");
+        var read = fixture.leader
+                .tieredLogs
+                .getFirst()
+                .getRemoteReader()
+                .readBatches(new ColdReadRequest(0, 4, 4096, true, "reader"));
         fixture.simulation.runFor(Duration.ofMinutes(1));
 
         assertPromise(() -> assertThat(read).isCompleted());
@@ -113,8 +118,8 @@ class TransactionGapTest {
     }
 
     private List<AbortedTransaction> readAbortedTransactions(PartitionTiering tiering, long offset) {
-        var result = fixture.simulation.await(
-                tiering.readStableBatches(offset, fixture.getRemoteLog(0).endOffset(), 4096, true, "reader"));
+        var result = fixture.simulation.await(tiering.getRemoteReader()
+                .readBatches(new ColdReadRequest(offset, fixture.getRemoteLog(0).endOffset(), 4096, true, "reader")));
         result.discardBatches();
         return result.getAbortedTransactions();
     }

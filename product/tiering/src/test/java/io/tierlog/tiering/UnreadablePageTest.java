@@ -75,7 +75,7 @@ class UnreadablePageTest {
                 .as("pages around localStartOffset=%d", localStartOffset)
                 .anyMatch(page -> page.startOffset() < localStartOffset && localStartOffset < page.endOffset());
 
-        var lookup = fixture.leader.tieredLogs.getFirst().findTimestamp(1000 + localStartOffset, 0, 10, false);
+        var lookup = fixture.leader.tieredLogs.getFirst().findTimestamp(1000 + localStartOffset, 0, 10);
         fixture.simulation.runFor(Duration.ofSeconds(30));
 
         return lookup.thenApply(match -> match.orElseThrow().offset() == localStartOffset);

@@ -82,7 +82,9 @@ final class FetchPlanner {
         }
         if (offset > records.getEndOffset()) {
             return new FetchPlan.ProveOutOfRange(
-                    canConfirmLeadership(partition) ? OutOfRangeProof.Evidence.LEADERSHIP : OutOfRangeProof.Evidence.NONE);
+                    canConfirmLeadership(partition)
+                            ? OutOfRangeProof.Evidence.LEADERSHIP
+                            : OutOfRangeProof.Evidence.NONE);
         }
         int replicaId = leadership != null && hasRack(options) && options.allowRedirect()
                 ? findPreferredReplica(partition, image, options.clientRack())

@@ -37,7 +37,11 @@ final class OutOfRangeProof {
 
     /** Requests {@code evidence}, which is not {@code NONE}, and runs {@code onOutcome} on {@code loop} afterwards. */
     OutOfRangeProof(
-            Evidence evidence, ServedPartition partition, PartitionLookup partitions, EventLoop loop, Runnable onOutcome) {
+            Evidence evidence,
+            ServedPartition partition,
+            PartitionLookup partitions,
+            EventLoop loop,
+            Runnable onOutcome) {
         this.leaderEpoch = partition.getState().leaderEpoch();
         this.confirmation = evidence == Evidence.LEADERSHIP
                 ? Objects.requireNonNull(partition.getLeadership()).confirmLeadership()

@@ -3,7 +3,6 @@ package io.tierlog.broker.fetch;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
-import io.tierlog.broker.partition.ClientEpochs;
 import io.tierlog.broker.partition.PartitionLookup;
 import io.tierlog.broker.partition.ServedPartition;
 import io.tierlog.common.LogPosition;
@@ -12,13 +11,8 @@ import io.tierlog.common.PartitionId;
 import io.tierlog.common.RequestException;
 import io.tierlog.common.format.RecordBatches;
 import io.tierlog.common.io.EventLoop;
-import io.tierlog.common.io.Futures;
 import io.tierlog.common.transaction.AbortedTransaction;
-import io.tierlog.metadata.BrokerRegistration;
-import io.tierlog.replication.leader.Leadership;
-import io.tierlog.storage.TailRange;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
@@ -182,7 +176,8 @@ final class PartitionFetcher implements ServedPartition.Watcher, OffsetReader {
                 records,
                 result.getOptions().readCommitted() && records.isReadable()
                         ? current.getRecords()
-                                .listAbortedTransactions(new OffsetRange(read.offset(), read.range().getEndOffset()))
+                                .listAbortedTransactions(new OffsetRange(
+                                        read.offset(), read.range().getEndOffset()))
                         : List.of());
     }
 

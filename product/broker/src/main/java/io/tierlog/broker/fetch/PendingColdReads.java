@@ -149,17 +149,19 @@ final class PendingColdReads {
             result = null;
             removeRead();
             ByteBuf batches = taken.takeBatches();
+            boolean isWhole = sizeBytes == batches.readableBytes();
             batches.writerIndex(batches.readerIndex() + sizeBytes);
             // After a short result, the consumer made a look-up or the store is the limit.
             if (sizeBytes > Math.min(maxBytes, FULL_RESULT_BYTES) / 2 && taken.allowsReadAhead()) {
-                requestNextRead(batches, nextMaxBytes, round);
+                requestNextRead(
+                        isWhole ? taken.getEndOffset() : RecordBatches.findEndOffset(batches), nextMaxBytes, round);
             }
             return batches;
         }
 
-        /** Reads what follows {@code takenBatches} while the client receives them, so that its next fetch need not wait. */
-        private void requestNextRead(ByteBuf takenBatches, int nextMaxBytes, ColdReadRound round) {
-            long nextOffset = partition.getRemoteLog().skipGaps(RecordBatches.findEndOffset(takenBatches));
+        /** Reads what follows {@code endOffset} while the client receives the taken batches, so that its next fetch need not wait. */
+        private void requestNextRead(long endOffset, int nextMaxBytes, ColdReadRound round) {
+            long nextOffset = partition.getRemoteLog().skipGaps(endOffset);
             // A fetch with tail partitions does not wait for a read, so every second one would return nothing here.
             if (nextOffset < partition.getRecords().getReadLimitOffset(key.readCommitted())
                     && partition.getRecords().findTailRange(nextOffset, 1, key.readCommitted()) == null) {

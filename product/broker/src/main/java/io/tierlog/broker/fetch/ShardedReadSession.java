@@ -71,8 +71,7 @@ public final class ShardedReadSession implements ReadSession {
     public void updatePartition(
             PartitionId partitionId, long fetchOffset, int leaderEpoch, int lastFetchedEpoch, int maxBytes) {
         addUpdate(new SessionPartitionSet.Update(
-                partitionId,
-                new FetchPosition(fetchOffset, leaderEpoch, lastFetchedEpoch, Math.max(maxBytes, 0))));
+                partitionId, new FetchPosition(fetchOffset, leaderEpoch, lastFetchedEpoch, Math.max(maxBytes, 0))));
     }
 
     @Override
@@ -287,7 +286,8 @@ public final class ShardedReadSession implements ReadSession {
             this.options = options;
             this.callback = callback;
             this.maxBytes = Math.clamp(options.maxBytes(), 0, MAX_RESPONSE_BYTES);
-            this.phase = options.maxWaitMs() <= 0 || options.minBytes() <= 0 ? FetchPhase.GRACE_PERIOD : FetchPhase.WAITING;
+            this.phase =
+                    options.maxWaitMs() <= 0 || options.minBytes() <= 0 ? FetchPhase.GRACE_PERIOD : FetchPhase.WAITING;
             this.takesRecords = phase != FetchPhase.WAITING || options.minBytes() == 1;
         }
 

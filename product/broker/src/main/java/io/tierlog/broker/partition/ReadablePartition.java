@@ -6,7 +6,9 @@ import io.tierlog.common.transaction.AbortedTransaction;
 import io.tierlog.metadata.RemoteLog;
 import io.tierlog.storage.TailRange;
 import io.tierlog.storage.TimestampMatch;
+import io.tierlog.tiering.read.ColdReadRequest;
 import io.tierlog.tiering.read.ColdReadResult;
+import io.tierlog.tiering.read.HistoryReader;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -51,12 +53,23 @@ public interface ReadablePartition {
     @Nullable
     TailRange findTailRange(long offset, int maxBytes, boolean readCommitted);
 
+    HistoryReader getHistoryReader();
+
     /** Reads committed batches from the disk or the store: at least one, and otherwise at most {@code maxBytes}. */
-    CompletableFuture<ColdReadResult> readBatches(long offset, int maxBytes, boolean readCommitted, String clientKey);
+    default CompletableFuture<ColdReadResult> readBatches(
+            long offset, int maxBytes, boolean readCommitted, String clientKey) {
+        return getHistoryReader()
+                .readBatches(new ColdReadRequest(
+                        offset, getReadLimitOffset(readCommitted), maxBytes, readCommitted, clientKey));
+    }
 
     /** Returns the first committed record from {@code startOffset} on at or after {@code timestamp}, even a hidden one. */
-    CompletableFuture<Optional<TimestampMatch>> findTimestamp(long timestamp, long startOffset);
+    default CompletableFuture<Optional<TimestampMatch>> findTimestamp(long timestamp, long startOffset) {
+        return getHistoryReader().findTimestamp(timestamp, startOffset, getReadLimitOffset(false));
+    }
 
     /** Returns the first record with the highest timestamp below {@code limitOffset}, which is a read limit. */
-    CompletableFuture<Optional<TimestampMatch>> findMaxTimestamp(long limitOffset);
+    default CompletableFuture<Optional<TimestampMatch>> findMaxTimestamp(long limitOffset) {
+        return getHistoryReader().findMaxTimestamp(limitOffset);
+    }
 }

@@ -2,11 +2,8 @@ package io.tierlog.broker.partition;
 
 import io.tierlog.metadata.RemoteLog;
 import io.tierlog.metadata.StableOffsets;
-import io.tierlog.storage.TimestampMatch;
 import io.tierlog.tiering.PartitionTiering;
-import io.tierlog.tiering.read.ColdReadResult;
-import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
+import io.tierlog.tiering.read.HistoryReader;
 
 /** The records of a read-only leader: only the remote chain, because its local log may be stale. */
 public record RemoteOnlyPartition(PartitionTiering tiering, RemoteLog remoteLog) implements RemotePartition {
@@ -31,20 +28,7 @@ public record RemoteOnlyPartition(PartitionTiering tiering, RemoteLog remoteLog)
     }
 
     @Override
-    public CompletableFuture<ColdReadResult> readBatches(
-            long offset, int maxBytes, boolean readCommitted, String clientKey) {
-        return readCommitted
-                ? tiering.readStableBatches(offset, getLastStableOffset(), maxBytes, true, clientKey)
-                : tiering.readBatches(offset, getHighWatermark(), maxBytes, true, clientKey);
-    }
-
-    @Override
-    public CompletableFuture<Optional<TimestampMatch>> findTimestamp(long timestamp, long startOffset) {
-        return tiering.findTimestamp(timestamp, startOffset, getHighWatermark(), true);
-    }
-
-    @Override
-    public CompletableFuture<Optional<TimestampMatch>> findMaxTimestamp(long limitOffset) {
-        return tiering.findMaxTimestamp(limitOffset, true);
+    public HistoryReader getHistoryReader() {
+        return tiering.getRemoteReader();
     }
 }

@@ -6,13 +6,10 @@ import io.tierlog.common.transaction.AbortedTransaction;
 import io.tierlog.metadata.RemoteLog;
 import io.tierlog.storage.LocalLog;
 import io.tierlog.storage.TailRange;
-import io.tierlog.storage.TimestampMatch;
 import io.tierlog.tiering.PartitionTiering;
-import io.tierlog.tiering.read.ColdReadResult;
+import io.tierlog.tiering.read.HistoryReader;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** The records of a writable leader or a follower: the remote chain, and the local log that continues it. */
@@ -90,20 +87,7 @@ public record TieredPartition(LocalLog log, PartitionTiering tiering, RemoteLog 
     }
 
     @Override
-    public CompletableFuture<ColdReadResult> readBatches(
-            long offset, int maxBytes, boolean readCommitted, String clientKey) {
-        return readCommitted
-                ? tiering.readStableBatches(offset, getReadLimitOffset(true), maxBytes, false, clientKey)
-                : tiering.readBatches(offset, getReadLimitOffset(false), maxBytes, false, clientKey);
-    }
-
-    @Override
-    public CompletableFuture<Optional<TimestampMatch>> findTimestamp(long timestamp, long startOffset) {
-        return tiering.findTimestamp(timestamp, startOffset, getReadLimitOffset(false), false);
-    }
-
-    @Override
-    public CompletableFuture<Optional<TimestampMatch>> findMaxTimestamp(long limitOffset) {
-        return tiering.findMaxTimestamp(limitOffset, false);
+    public HistoryReader getHistoryReader() {
+        return tiering;
     }
 }

@@ -7,13 +7,10 @@ import io.tierlog.metadata.MetadataImage;
 import io.tierlog.metadata.RemoteLog;
 import io.tierlog.metadata.StableOffsets;
 import io.tierlog.storage.LocalLog;
-import io.tierlog.storage.TimestampMatch;
 import io.tierlog.tiering.ReaderTiering;
 import io.tierlog.tiering.context.ReadInputs;
-import io.tierlog.tiering.read.ColdReadResult;
+import io.tierlog.tiering.read.HistoryReader;
 import io.tierlog.tiering.read.ReplicaReader;
-import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -99,18 +96,7 @@ final class UploadedPartition implements RemotePartition, ReadInputs {
     }
 
     @Override
-    public CompletableFuture<ColdReadResult> readBatches(
-            long offset, int maxBytes, boolean readCommitted, String clientKey) {
-        return reader.readBatches(offset, getReadLimitOffset(readCommitted), maxBytes, true, readCommitted, clientKey);
-    }
-
-    @Override
-    public CompletableFuture<Optional<TimestampMatch>> findTimestamp(long timestamp, long startOffset) {
-        return reader.findTimestamp(timestamp, startOffset, getHighWatermark(), true);
-    }
-
-    @Override
-    public CompletableFuture<Optional<TimestampMatch>> findMaxTimestamp(long limitOffset) {
-        return reader.findMaxTimestamp(limitOffset, true);
+    public HistoryReader getHistoryReader() {
+        return reader;
     }
 }

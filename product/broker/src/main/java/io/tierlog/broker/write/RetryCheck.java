@@ -13,6 +13,7 @@ import io.tierlog.storage.LocalLog;
 import io.tierlog.storage.TailRange;
 import io.tierlog.storage.batch.BatchComparison;
 import io.tierlog.tiering.PartitionTiering;
+import io.tierlog.tiering.read.ColdReadRequest;
 import io.tierlog.tiering.read.ColdReadResult;
 import java.io.IOException;
 import java.time.Duration;
@@ -48,8 +49,12 @@ final class RetryCheck {
         if (original.baseOffset() < partition.getRemoteLog().logStartOffset()) {
             return CompletableFuture.completedFuture(matchesTimestamp(batch, original));
         }
-        CompletableFuture<ColdReadResult> read = tiering.readBatches(
-                original.baseOffset(), original.endOffset(), batch.readableBytes(), false, CLIENT_KEY);
+        CompletableFuture<ColdReadResult> read = tiering.readBatches(new ColdReadRequest(
+                original.baseOffset(),
+                original.endOffset(),
+                batch.readableBytes(),
+                /* readCommitted= */ false,
+                CLIENT_KEY));
         Timer timer = loop.schedule(READ_TIMEOUT, () -> read.cancel(false));
         return Futures.completeOn(loop, read)
                 .whenComplete((_, _) -> timer.cancel())

@@ -177,6 +177,25 @@ class ReadSessionTest extends FetchFixture {
     }
 
     @Test
+    void copiesNoRecordsInTheRoundsOfAFetchThatWaitsForAConfirmation() {
+        FakePartition live = partitions.get(1);
+        ReadSession session = openSession(0, List.of(live));
+        session.updatePartition(partition.served.getPartitionId(), 7, -1, -1, 1 << 20);
+        var response = startFetch(session);
+        for (int count = 0; count < 10; count++) {
+            live.appendBatch(10);
+            live.commitBatches();
+            runShards();
+        }
+        partition.confirmations.getFirst().complete(null);
+        runShards();
+
+        assertThat(listRecords(response.resultNow())).containsExactly(live.copyBatches(0, 10));
+        assertThat(response.resultNow()).anyMatch(read -> read.error() == Errors.OFFSET_OUT_OF_RANGE);
+        assertThat(live.copyCount).as("the first batch, and the response").isEqualTo(2);
+    }
+
+    @Test
     void confirmsAgainForTheNextFetchAtTheSamePosition() {
         ReadSession session = openSession(7);
         var firstResponse = startFetch(session);

@@ -17,7 +17,9 @@ import io.tierlog.replication.leader.Leadership;
 import io.tierlog.storage.TailRange;
 import io.tierlog.storage.TimestampMatch;
 import io.tierlog.tiering.limit.FairBudget;
+import io.tierlog.tiering.read.ColdReadRequest;
 import io.tierlog.tiering.read.ColdReadResult;
+import io.tierlog.tiering.read.HistoryReader;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -29,7 +31,7 @@ import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 
 /** One replica on broker 1 whose records and leadership a test sets. Each batch has one record. */
-public final class FakePartition implements ReadablePartition, Leadership {
+public final class FakePartition implements ReadablePartition, HistoryReader, Leadership {
     public static final int LEADER_EPOCH = 5;
     public static final UUID TOPIC_ID = new UUID(1, 1);
 
@@ -147,18 +149,23 @@ public final class FakePartition implements ReadablePartition, Leadership {
     }
 
     @Override
-    public CompletableFuture<ColdReadResult> readBatches(
-            long offset, int maxBytes, boolean readCommitted, String clientKey) {
-        coldReadSizes.add(maxBytes);
+    public HistoryReader getHistoryReader() {
+        return this;
+    }
+
+    @Override
+    public CompletableFuture<ColdReadResult> readBatches(ColdReadRequest request) {
+        coldReadSizes.add(request.maxBytes());
         coldReads.add(new CompletableFuture<>());
         FairBudget.Permit permit = FairBudget.createUndivided(8 << 20, 8 << 20)
-                .acquirePermit(clientKey, maxBytes)
+                .acquirePermit(request.clientKey(), request.maxBytes())
                 .join();
         return coldReads.getLast().thenApply(batches -> new ColdReadResult(batches, List.of(), permit));
     }
 
     @Override
-    public CompletableFuture<Optional<TimestampMatch>> findTimestamp(long timestamp, long startOffset) {
+    public CompletableFuture<Optional<TimestampMatch>> findTimestamp(
+            long timestamp, long startOffset, long limitOffset) {
         return CompletableFuture.completedFuture(Optional.empty());
     }
 

@@ -13,7 +13,7 @@ public interface ReadInputs {
 
     PartitionId getPartitionId();
 
-    /** Returns null on a reader, all of whose reads are remote-only. */
+    /** Returns null if the reads may use only the remote chain. */
     @Nullable
     LocalLog getLog();
 

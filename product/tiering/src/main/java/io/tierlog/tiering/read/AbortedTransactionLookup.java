@@ -9,11 +9,11 @@ import io.tierlog.storage.LocalLog;
 import io.tierlog.tiering.context.ReadInputs;
 import io.tierlog.tiering.context.RemoteChain;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the aborted transactions of one attempt of a cold read. Markers in the local log come from its index, and earlier ones
@@ -25,7 +25,7 @@ final class AbortedTransactionLookup {
     private final ReadInputs replica;
     private final RemoteChain chain;
     private final long startOffset;
-    private final boolean remoteOnly;
+    private final @Nullable LocalLog log;
     private final String clientKey;
     private final BooleanSupplier isAbandoned;
 
@@ -34,7 +34,6 @@ final class AbortedTransactionLookup {
             PeerFallback peerFallback,
             ReadInputs replica,
             long startOffset,
-            boolean remoteOnly,
             String clientKey,
             BooleanSupplier isAbandoned) {
         this.peerFallback = peerFallback;
@@ -43,7 +42,7 @@ final class AbortedTransactionLookup {
         this.replica = replica;
         this.chain = replica.getChain();
         this.startOffset = startOffset;
-        this.remoteOnly = remoteOnly;
+        this.log = replica.getLog();
         this.clientKey = clientKey;
     }
 
@@ -53,13 +52,13 @@ final class AbortedTransactionLookup {
             return CompletableFuture.completedFuture(List.of());
         }
         OffsetRange range = new OffsetRange(startOffset, RecordBatches.findEndOffset(batches));
-        return remoteOnly
+        LocalLog localLog = log;
+        return localLog == null
                 ? coldReads.findAbortedTransactions(chain, range, Long.MAX_VALUE, clientKey)
-                : Futures.startOn(replica.getEventLoop(), () -> searchBothTiers(range));
+                : Futures.startOn(replica.getEventLoop(), () -> searchBothTiers(localLog, range));
     }
 
-    private CompletableFuture<List<AbortedTransaction>> searchBothTiers(OffsetRange range) {
-        LocalLog log = Objects.requireNonNull(replica.getLog());
+    private CompletableFuture<List<AbortedTransaction>> searchBothTiers(LocalLog log, OffsetRange range) {
         long localStartOffset = log.getStartOffset();
         if (replica.isClosed()
                 || range.endOffset() > log.getTransactions().getLastStableOffset()

@@ -1,6 +1,7 @@
 package io.tierlog.tiering.read;
 
 import io.netty.buffer.ByteBuf;
+import io.tierlog.common.format.RecordBatches;
 import io.tierlog.common.transaction.AbortedTransaction;
 import io.tierlog.tiering.limit.FairBudget;
 import java.util.List;
@@ -8,12 +9,14 @@ import java.util.List;
 /** The batches of a cold read, which count against the broker's cold read memory until they are taken or discarded. */
 public final class ColdReadResult {
     private final ByteBuf batches;
+    private final long endOffset;
     private final FairBudget.Permit permit;
     private final List<AbortedTransaction> abortedTransactions;
 
     public ColdReadResult(ByteBuf batches, List<AbortedTransaction> abortedTransactions, FairBudget.Permit permit) {
         this.abortedTransactions = abortedTransactions;
         this.batches = batches;
+        this.endOffset = RecordBatches.findEndOffset(batches);
         this.permit = permit;
         permit.resize(batches.readableBytes());
     }
@@ -21,6 +24,10 @@ public final class ColdReadResult {
     /** Returns the batches, which this result still owns. */
     public ByteBuf getBatches() {
         return batches;
+    }
+
+    public long getEndOffset() {
+        return endOffset;
     }
 
     /** Returns the aborted transactions that overlap the batches of a stable read. */

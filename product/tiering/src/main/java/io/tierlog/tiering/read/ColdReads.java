@@ -123,11 +123,14 @@ public final class ColdReads {
         };
     }
 
-    /** Reserves the memory for one attempt of a consumer's read. A remote one retains at least a whole chunk. */
-    CompletableFuture<FairBudget.Permit> reserveResult(String clientKey, boolean local, int maxBytes) {
-        return local
-                ? memory.localResults().acquirePermit(clientKey, maxBytes)
-                : memory.remoteResults().acquirePermit(clientKey, Math.max(maxBytes, chunkBytes));
+    /** Reserves the memory for one attempt of a consumer's read from a segment file. */
+    CompletableFuture<FairBudget.Permit> reserveLocalResult(String clientKey, int maxBytes) {
+        return memory.localResults().acquirePermit(clientKey, maxBytes);
+    }
+
+    /** Like {@link #reserveLocalResult}, for a read from the store, which retains at least a whole chunk. */
+    CompletableFuture<FairBudget.Permit> reserveRemoteResult(String clientKey, int maxBytes) {
+        return memory.remoteResults().acquirePermit(clientKey, Math.max(maxBytes, chunkBytes));
     }
 
     CompletableFuture<ByteBuf> readRemoteBatches(RemoteReadRequest read) {

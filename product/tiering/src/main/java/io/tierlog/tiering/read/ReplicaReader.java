@@ -7,8 +7,6 @@ import io.tierlog.common.io.EventLoop;
 import io.tierlog.common.io.Futures;
 import io.tierlog.metadata.RemoteLog;
 import io.tierlog.metadata.Topic;
-import io.tierlog.storage.LocalLog;
-import io.tierlog.storage.LocalSegment;
 import io.tierlog.storage.TimestampMatch;
 import io.tierlog.storage.batch.GzipMembers;
 import io.tierlog.tiering.context.ReadInputs;
@@ -25,7 +23,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.LongFunction;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -35,7 +32,7 @@ import org.slf4j.LoggerFactory;
  * The cold reads of one replica. Owned by the shard's event loop. Each attempt chooses its tier from the current log and
  * metadata, so a read that races with eviction, repair or the replacement of a page succeeds in its next attempt.
  */
-public final class ReplicaReader {
+public final class ReplicaReader implements HistoryReader {
     private static final Logger LOG = LoggerFactory.getLogger(ReplicaReader.class);
 
     /** How far a result may exceed its reservation. It covers the default {@code max.message.bytes}. */
@@ -56,25 +53,18 @@ public final class ReplicaReader {
         this.replica = replica;
     }
 
-    /** Implements {@code PartitionTiering.readBatches} and, with {@code stable}, {@code readStableBatches}. */
-    public CompletableFuture<ColdReadResult> readBatches(
-            long offset, long limitOffset, int maxBytes, boolean remoteOnly, boolean stable, String clientKey) {
+    @Override
+    public CompletableFuture<ColdReadResult> readBatches(ColdReadRequest request) {
         CompletableFuture<ColdReadResult> result = new CompletableFuture<>();
-        readUntilRecords(
-                offset,
-                limitOffset,
-                nextOffset -> readOneSegment(nextOffset, limitOffset, maxBytes, remoteOnly, stable, clientKey),
-                result);
+        readUntilRecords(request.limitBytes(coldReads.getMaxReadBytes()), result);
         return result;
     }
 
-    /** Skips empty batches unless they reach {@code limitOffset}, because KafkaJS never advances past a response without records. */
-    private void readUntilRecords(
-            long offset,
-            long limitOffset,
-            LongFunction<CompletableFuture<ColdReadResult>> startRead,
-            CompletableFuture<ColdReadResult> result) {
-        CompletableFuture<ColdReadResult> read = startRead.apply(offset);
+    /** Skips empty batches unless they reach the limit offset, because KafkaJS never advances past a response without records. */
+    private void readUntilRecords(ColdReadRequest request, CompletableFuture<ColdReadResult> result) {
+        long limitOffset = request.limitOffset();
+        CompletableFuture<ColdReadResult> read =
+                retryRead(isAbandoned -> attemptRead(request, isAbandoned), ColdReadResult::discardBatches);
         result.whenComplete((_, _) -> read.cancel(false));
         // A read succeeds on the event loop.
         read.whenComplete((batches, error) -> {
@@ -87,61 +77,44 @@ public final class ReplicaReader {
             if (hasRecords) {
                 batches.getBatches().skipBytes(emptyBytes);
             }
-            long nextOffset = hasRecords
-                    ? limitOffset
-                    : replica.getRemoteLog().skipGaps(RecordBatches.findEndOffset(batches.getBatches()));
+            long nextOffset = hasRecords ? limitOffset : replica.getRemoteLog().skipGaps(batches.getEndOffset());
             if (nextOffset < limitOffset) {
                 batches.discardBatches();
-                readUntilRecords(nextOffset, limitOffset, startRead, result);
+                readUntilRecords(request.withOffset(nextOffset), result);
             } else if (!result.complete(batches)) {
                 batches.discardBatches();
             }
         });
     }
 
-    private CompletableFuture<ColdReadResult> readOneSegment(
-            long offset, long limitOffset, int maxBytes, boolean remoteOnly, boolean stable, String clientKey) {
-        int boundedMaxBytes = Math.min(maxBytes, coldReads.getMaxReadBytes());
-        return retryRead(
-                isAbandoned -> {
-                    boolean local = findLocalSegment(offset, remoteOnly) != null;
-                    return coldReads
-                            .reserveResult(clientKey, local, computeReservationBytes(boundedMaxBytes))
-                            .thenCompose(permit -> Futures.startOn(
-                                            replica.getEventLoop(),
-                                            () -> isAbandoned.getAsBoolean()
-                                                            || local != (findLocalSegment(offset, remoteOnly) != null)
-                                                    ? CompletableFuture.<ColdReadResult>failedFuture(
-                                                            new CancellationException(
-                                                                    "The read was abandoned, or its tier has changed"))
-                                                    : createResult(
-                                                            attemptRead(
-                                                                            offset,
-                                                                            limitOffset,
-                                                                            boundedMaxBytes,
-                                                                            remoteOnly,
-                                                                            clientKey,
-                                                                            isAbandoned)
-                                                                    .thenCompose(batches ->
-                                                                            mergeGzipMembers(batches, clientKey)),
-                                                            stable
-                                                                    ? new AbortedTransactionLookup(
-                                                                            coldReads,
-                                                                            peerFallback,
-                                                                            replica,
-                                                                            offset,
-                                                                            remoteOnly,
-                                                                            clientKey,
-                                                                            isAbandoned)
-                                                                    : null,
-                                                            permit))
-                                    .whenComplete((_, error) -> {
-                                        if (error != null) {
-                                            permit.release();
-                                        }
-                                    }));
-                },
-                ColdReadResult::discardBatches);
+    /** Reads from one segment, within one reservation that passes to the result. */
+    private CompletableFuture<ColdReadResult> attemptRead(ColdReadRequest request, BooleanSupplier isAbandoned) {
+        BatchSource source = BatchSource.selectSource(replica, peerFallback, request.offset());
+        return source.reserveResult(coldReads, request.clientKey(), computeReservationBytes(request.maxBytes()))
+                .thenCompose(permit -> Futures.startOn(
+                                replica.getEventLoop(), () -> readSource(source, request, permit, isAbandoned))
+                        .whenComplete((_, error) -> {
+                            if (error != null) {
+                                permit.release();
+                            }
+                        }));
+    }
+
+    private CompletableFuture<ColdReadResult> readSource(
+            BatchSource source, ColdReadRequest request, FairBudget.Permit permit, BooleanSupplier isAbandoned) {
+        if (isAbandoned.getAsBoolean()
+                || !source.equals(BatchSource.selectSource(replica, peerFallback, request.offset()))) {
+            return CompletableFuture.failedFuture(
+                    new CancellationException("The read was abandoned, or its source has changed"));
+        }
+        return createResult(
+                source.readBatches(coldReads, request, isAbandoned)
+                        .thenCompose(batches -> mergeGzipMembers(batches, request.clientKey())),
+                request.readCommitted()
+                        ? new AbortedTransactionLookup(
+                                coldReads, peerFallback, replica, request.offset(), request.clientKey(), isAbandoned)
+                        : null,
+                permit);
     }
 
     private CompletableFuture<ByteBuf> mergeGzipMembers(ByteBuf batches, String clientKey) {
@@ -159,26 +132,20 @@ public final class ReplicaReader {
         return topic == null ? maxBytes : Math.max(maxBytes, topic.config().maxMessageBytes() - MAX_UNRESERVED_BYTES);
     }
 
-    /** Implements {@code PartitionTiering.findTimestamp}. */
+    @Override
     public CompletableFuture<Optional<TimestampMatch>> findTimestamp(
-            long timestamp, long startOffset, long limitOffset, boolean remoteOnly) {
+            long timestamp, long startOffset, long limitOffset) {
         return retryRead(
-                isAbandoned -> new TimestampLookup(
-                                coldReads, replica, startOffset, limitOffset, remoteOnly, isAbandoned)
+                isAbandoned -> new TimestampLookup(coldReads, replica, startOffset, limitOffset, isAbandoned)
                         .findTimestamp(timestamp),
                 _ -> {});
     }
 
-    /** Implements {@code PartitionTiering.findMaxTimestamp}. */
-    public CompletableFuture<Optional<TimestampMatch>> findMaxTimestamp(long limitOffset, boolean remoteOnly) {
+    @Override
+    public CompletableFuture<Optional<TimestampMatch>> findMaxTimestamp(long limitOffset) {
         return retryRead(
                 isAbandoned -> new TimestampLookup(
-                                coldReads,
-                                replica,
-                                replica.getRemoteLog().logStartOffset(),
-                                limitOffset,
-                                remoteOnly,
-                                isAbandoned)
+                                coldReads, replica, replica.getRemoteLog().logStartOffset(), limitOffset, isAbandoned)
                         .findMaxTimestamp(),
                 _ -> {});
     }
@@ -217,47 +184,6 @@ public final class ReplicaReader {
                             }
                         })
                         .thenApply(aborted -> new ColdReadResult(batches, aborted, permit)));
-    }
-
-    private CompletableFuture<ByteBuf> attemptRead(
-            long offset,
-            long limitOffset,
-            int maxBytes,
-            boolean remoteOnly,
-            String clientKey,
-            BooleanSupplier isAbandoned) {
-        LocalLog log = replica.getLog();
-        RemoteLog remoteLog = replica.getRemoteLog();
-        LocalSegment segment = findLocalSegment(offset, remoteOnly);
-        if (log != null && segment != null) {
-            return log.openSegment(segment, offset + 1)
-                    .thenCompose(reader -> coldReads.readLocalBatches(
-                            clientKey, maxBytes, () -> reader.readBatches(offset, limitOffset, maxBytes)));
-        }
-        if (offset < remoteLog.logStartOffset()) {
-            return CompletableFuture.failedFuture(new RequestException(
-                    Errors.OFFSET_OUT_OF_RANGE,
-                    "offset=%d of partition=%s is below logStartOffset=%d"
-                            .formatted(offset, replica.getPartitionId(), remoteLog.logStartOffset())));
-        }
-        long readAheadLimitOffset = remoteOnly || log == null || offset >= log.getStartOffset()
-                ? limitOffset
-                : Math.min(limitOffset, log.getStartOffset());
-        RemoteReadRequest read = new RemoteReadRequest(
-                replica.getChain(), offset, limitOffset, maxBytes, readAheadLimitOffset, clientKey, isAbandoned);
-        return peerFallback.readWithFallback(
-                () -> coldReads.readRemoteBatches(read),
-                () -> peerFallback.readBatches(read.chain(), offset, limitOffset, maxBytes, isAbandoned));
-    }
-
-    /** A damaged file is still tried while it is the only copy, because most of its batches may be intact. */
-    private @Nullable LocalSegment findLocalSegment(long offset, boolean remoteOnly) {
-        LocalLog log = replica.getLog();
-        LocalSegment segment =
-                remoteOnly || log == null || replica.isClosed() || isCompacted(replica.getRemoteLog(), offset)
-                        ? null
-                        : log.findSegment(offset);
-        return segment == null || (segment.isDamaged() && isInChain(replica.getRemoteLog(), offset)) ? null : segment;
     }
 
     /** A local copy of a compacted offset may hold a value whose tombstone is no longer in the chain. */

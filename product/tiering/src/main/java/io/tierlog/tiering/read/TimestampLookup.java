@@ -40,18 +40,13 @@ final class TimestampLookup {
     private final List<LocalRange> localRanges = new ArrayList<>();
 
     TimestampLookup(
-            ColdReads coldReads,
-            ReadInputs replica,
-            long minOffset,
-            long limitOffset,
-            boolean remoteOnly,
-            BooleanSupplier isAbandoned) {
+            ColdReads coldReads, ReadInputs replica, long minOffset, long limitOffset, BooleanSupplier isAbandoned) {
         this.coldReads = coldReads;
         this.replica = replica;
         this.isAbandoned = isAbandoned;
         this.chain = replica.getChain();
         RemoteLog remoteLog = chain.remoteLog();
-        LocalLog log = remoteOnly ? null : replica.getLog();
+        LocalLog log = replica.getLog();
         long boundaryOffset = log == null ? limitOffset : Math.min(limitOffset, findLocalStartOffset(log, remoteLog));
         long startOffset = Math.max(minOffset, remoteLog.getRetainedStartOffset());
         this.remoteRange = new OffsetRange(startOffset, boundaryOffset);
