@@ -13,9 +13,9 @@ enum FetchPhase {
         return switch (outcome) {
             case CAUGHT_UP -> this != WAITING || recordBytes >= Math.max(minBytes, 1);
             case BACKLOGGED -> this != WAITING || recordBytes > 0;
-            case LOADING -> this == EXPIRED || recordBytes > 0;
+            case LOADING, HOLDING_MEMORY -> this == EXPIRED || recordBytes > 0;
             case ACTION_REQUIRED -> true;
-            case BLOCKED -> this == EXPIRED;
+            case REPEATING_READ, PROVING -> this == EXPIRED;
         };
     }
 }

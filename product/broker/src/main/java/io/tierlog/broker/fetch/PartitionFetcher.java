@@ -208,11 +208,11 @@ final class PartitionFetcher implements ServedPartition.Watcher, OffsetReader {
         int sizeBytes = read.getSizeBytes(maxBytes);
         if (sizeBytes == 0) {
             read.addFetcher(this);
-            result.addOutcome(read.isRepeated() ? RoundOutcome.BLOCKED : RoundOutcome.LOADING);
+            result.addOutcome(read.isRepeated() ? RoundOutcome.REPEATING_READ : RoundOutcome.LOADING);
             addRecords(result, current, Unpooled.EMPTY_BUFFER, List.of());
             return;
         }
-        result.addOutcome(RoundOutcome.BACKLOGGED);
+        result.addOutcome(read.holdsContendedMemory() ? RoundOutcome.HOLDING_MEMORY : RoundOutcome.BACKLOGGED);
         List<AbortedTransaction> aborted = read.getAbortedTransactions();
         // The whole result stays allocated, even if the response has only its first batches.
         ByteBuf records = collectRecords(
@@ -256,7 +256,7 @@ final class PartitionFetcher implements ServedPartition.Watcher, OffsetReader {
                     ? null
                     : new OutOfRangeProof(evidence, current, partitions, loop, this::markChanged);
         }
-        addError(result, Errors.NOT_LEADER_OR_FOLLOWER, proof == null ? RoundOutcome.CAUGHT_UP : RoundOutcome.BLOCKED);
+        addError(result, Errors.NOT_LEADER_OR_FOLLOWER, proof == null ? RoundOutcome.CAUGHT_UP : RoundOutcome.PROVING);
     }
 
     private void addRecords(

@@ -135,6 +135,11 @@ final class PendingColdReads {
             return isRepeated;
         }
 
+        /** Returns whether the read has a result, and other reads wait for memory. */
+        boolean holdsContendedMemory() {
+            return result != null && result.isMemoryContended();
+        }
+
         /** Returns the size of the first batch and the following ones within {@code limitBytes}, or 0 during the read. */
         int getSizeBytes(int limitBytes) {
             return result == null ? 0 : RecordBatches.findPrefixBytes(result.getBatches(), limitBytes);
@@ -203,7 +208,7 @@ final class PendingColdReads {
                     && !partition.isDeleted()
                     && waitingFetchers.stream().anyMatch(fetcher -> fetcher.isReadingAt(key.offset()));
             // A result that blocks other reads is kept only briefly; reading it again is cheap, as it is cached.
-            int expiryTicks = result != null && result.isMemoryContended() ? EXPIRY_TICKS / 10 : EXPIRY_TICKS;
+            int expiryTicks = holdsContendedMemory() ? EXPIRY_TICKS / 10 : EXPIRY_TICKS;
             if (!awaited && ++idleTicks >= expiryTicks) {
                 if (result != null && expiredKeys.add(key) && expiredKeys.size() > MAX_EXPIRED_KEY_COUNT) {
                     expiredKeys.removeFirst();

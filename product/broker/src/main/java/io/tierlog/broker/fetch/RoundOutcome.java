@@ -10,8 +10,12 @@ enum RoundOutcome {
     LOADING,
     /** The client must act on a result, which ends the fetch at once. */
     ACTION_REQUIRED,
-    /** A proof or a repeated cold read is pending, for which the fetch waits whatever else it has. */
-    BLOCKED;
+    /** A cold read is pending whose last result expired between two fetches, so the fetch waits even if it has other records. */
+    REPEATING_READ,
+    /** A cold result is ready whose memory other reads await, perhaps those of this fetch. So the fetch waits for none of them. */
+    HOLDING_MEMORY,
+    /** An {@link OutOfRangeProof} is pending, for which the fetch waits whatever else it has. */
+    PROVING;
 
     RoundOutcome combineWith(RoundOutcome other) {
         return compareTo(other) >= 0 ? this : other;
@@ -19,6 +23,6 @@ enum RoundOutcome {
 
     /** Returns whether the next round would find records at once. */
     boolean hasBacklog() {
-        return this == BACKLOGGED || this == LOADING;
+        return this == BACKLOGGED || this == LOADING || this == HOLDING_MEMORY;
     }
 }

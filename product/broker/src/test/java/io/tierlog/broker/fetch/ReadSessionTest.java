@@ -18,6 +18,7 @@ import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ReadSessionTest extends FetchFixture {
     @Test
@@ -312,6 +313,31 @@ class ReadSessionTest extends FetchFixture {
 
         assertThat(partition.coldReads).hasSize(2);
         assertThat(listRecords(response.resultNow())).hasSameSizeAs(partitions);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void waitsForARepeatedReadOnlyWhileItsOtherResultsBlockNoRead(boolean isContended) {
+        List<FakePartition> coldPartitions = partitions.subList(0, 2);
+        for (FakePartition each : coldPartitions) {
+            each.appendBatch(10);
+            each.commitBatches();
+            each.tailStartOffset = 1;
+        }
+        ReadSession session = openSession(0, coldPartitions);
+        simulation.await(startFetch(session, new ReadSession.FetchOptions(1, 1 << 20, 0, false, "")));
+        coldPartitions.forEach(each -> each.coldReads.getLast().complete(each.copyBatches(0, 1)));
+        simulation.runFor(Duration.ofSeconds(5));
+
+        var response = startFetch(session);
+        if (isContended) {
+            assertThat(partition.coldMemory.acquirePermit("other", Long.MAX_VALUE))
+                    .isNotDone();
+        }
+        partition.coldReads.getLast().complete(partition.copyBatches(0, 1));
+        runShards();
+
+        assertThat(response.isDone()).isEqualTo(isContended);
     }
 
     @Test

@@ -40,6 +40,7 @@ public final class FakePartition implements ReadablePartition, HistoryReader, Le
     public final List<CompletableFuture<Void>> confirmations = new ArrayList<>();
     public final List<CompletableFuture<ByteBuf>> coldReads = new ArrayList<>();
     public final List<Integer> coldReadSizes = new ArrayList<>();
+    public final FairBudget.Share coldMemory = FairBudget.createUndivided(1L << 40, 1L << 40);
     public RemoteLog remoteLog = RemoteLog.EMPTY;
     public long tailStartOffset;
     public long highWatermark;
@@ -157,7 +158,7 @@ public final class FakePartition implements ReadablePartition, HistoryReader, Le
     public CompletableFuture<ColdReadResult> readBatches(ColdReadRequest request) {
         coldReadSizes.add(request.maxBytes());
         coldReads.add(new CompletableFuture<>());
-        FairBudget.Permit permit = FairBudget.createUndivided(8 << 20, 8 << 20)
+        FairBudget.Permit permit = coldMemory
                 .acquirePermit(request.clientKey(), request.maxBytes())
                 .join();
         return coldReads.getLast().thenApply(batches -> new ColdReadResult(batches, List.of(), permit));
