@@ -24,6 +24,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Reads the tail objects from the bucket, without asking a node, and compares them with acknowledgements and gaps. */
 public final class TailCheck {
@@ -53,7 +54,8 @@ public final class TailCheck {
 
     /** Checks that the bucket has every record below {@code endOffset}, as an acknowledgement with {@code remote.ack.enable} states. */
     public void checkAcknowledgement(PartitionId partitionId, CommitHistory commits, long endOffset) {
-        long storedEndOffset = findStoredEndOffset(partitionId, commits, listExtents(partitionId, listCompleteKeys()));
+        long storedEndOffset =
+                findStoredEndOffset(partitionId, commits, listExtents(partitionId, listRecoverableKeys()));
         // The metadata drops a gap below the log start offset, where a surviving record would be removed too.
         boolean isLost = commits.skipGaps(endOffset - 1) >= endOffset
                 && endOffset > cluster.getPartition(partitionId).remoteLog().logStartOffset();
@@ -70,7 +72,7 @@ public final class TailCheck {
      */
     public void checkRead(PartitionId partitionId, CommitHistory commits, long endOffset, boolean readCommitted) {
         long storedEndOffset = Math.max(
-                findStoredEndOffset(partitionId, commits, listExtents(partitionId, listCompleteKeys())),
+                findStoredEndOffset(partitionId, commits, listExtents(partitionId, listRecoverableKeys())),
                 commits.getHiddenEndOffset());
         ReadAhead readAhead = cluster.getPartition(partitionId).state().getReadAhead();
         if (endOffset > storedEndOffset
@@ -119,6 +121,21 @@ public final class TailCheck {
                 .mapToLong(RemoteSegment::endOffset)
                 .reduce(log.endOffset(), Math::max);
         return TailExtent.findContiguousEndOffset(extents, commits.skipObsoleteOffsets(segmentEndOffset));
+    }
+
+    /** Returns the complete keys, and all that a seal has enclosed: a recovery takes a partition's records up to its first missing block. */
+    private List<String> listRecoverableKeys() {
+        Stream<String> sealedKeys = listObjectKeys().stream().filter(key -> {
+            TailStream stream = cluster.getImage()
+                    .tail()
+                    .getStream(Objects.requireNonNull(TailKey.parseKey(key)).streamId());
+            long sequence = readIndex(key).position().sequence();
+            return stream != null
+                    && stream.status() == TailStream.Status.SEALED
+                    && sequence >= stream.trimSequence()
+                    && sequence < stream.endSequence();
+        });
+        return Stream.concat(listCompleteKeys().stream(), sealedKeys).distinct().toList();
     }
 
     /** Returns the keys of the objects, except those above an unconfirmed key whose blocks no object has. */
