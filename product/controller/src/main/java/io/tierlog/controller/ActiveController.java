@@ -77,7 +77,7 @@ final class ActiveController implements BucketJobs.Host {
         void transferLeadership(String reason);
 
         /** Ends this leadership, and starts no other in this process. */
-        void haltController(String reason);
+        void haltController(String reason, ControllerMessage.@Nullable Claim claim);
     }
 
     private final NodeEnvironment environment;
@@ -348,7 +348,16 @@ final class ActiveController implements BucketJobs.Host {
 
     @Override
     public void haltController(String reason) {
-        owner.haltController(reason);
+        owner.haltController(reason, null);
+    }
+
+    @Override
+    public void haltForClaim(int generation) {
+        MetadataImage image = getImage();
+        owner.haltController(
+                "a restore has claimed generation=%d in the bucket, and this quorum has generation=%d. Erase its data directory to join the restored quorum. If that was the fence of 'standby promote', another site has taken over"
+                        .formatted(generation, image.generation()),
+                new ControllerMessage.Claim(image.clusterId(), generation));
     }
 
     @Override

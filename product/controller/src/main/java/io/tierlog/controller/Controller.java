@@ -67,6 +67,7 @@ public final class Controller {
     private volatile boolean announced;
     private volatile int clientCount;
     private volatile @Nullable String haltReason;
+    private ControllerMessage.@Nullable Claim claim;
     private @Nullable ActiveController activeController;
     private long leaderTerm = ConsensusLog.NOT_LEADER;
     private long lastStatusNanos;
@@ -214,7 +215,7 @@ public final class Controller {
         ControllerMessage announcement = activeController == null ? null : activeController.getAnnouncement();
         return announcement == null
                 ? new ControllerMessage.Standby(
-                        haltReason, log.findWaitReason(), getImage().featureLevel())
+                        haltReason, log.findWaitReason(), getImage().featureLevel(), claim)
                 : announcement;
     }
 
@@ -319,7 +320,8 @@ public final class Controller {
         }
 
         @Override
-        public void haltController(String reason) {
+        public void haltController(String reason, ControllerMessage.@Nullable Claim newClaim) {
+            claim = newClaim;
             LOG.error("This controller makes no further decision, because {}", reason);
             haltReason = reason;
             stopLeadership("it has halted");

@@ -60,4 +60,21 @@ public record ControllerConfig(
                 remoteAckDefault,
                 moves);
     }
+
+    /** See {@link BucketConfig#replicationLag}. */
+    public ControllerConfig withReplicationLag(Duration lag) {
+        return new ControllerConfig(
+                listenAddress,
+                brokerTimeout,
+                unavailabilityTimeout,
+                clusterTimeInterval,
+                preferredLeaderDelay,
+                maxProposalsPerEntry,
+                deltaHistoryBytes,
+                snapshotChunkBytes,
+                bucket.withReplicationLag(lag),
+                deletionDelay,
+                remoteAckDefault,
+                moves);
+    }
 }

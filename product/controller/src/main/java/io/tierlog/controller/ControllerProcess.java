@@ -60,11 +60,14 @@ public final class ControllerProcess implements AutoCloseable {
         this.controller = new Controller(
                 environment,
                 ControllerConfig.createDefault(
-                        config.listenAddress(),
-                        config.deletionDelay(),
-                        config.remoteAckDefault(),
-                        new MoveConfig(
-                                config.autoRebalance(), config.replicaReplaceDelay(), MoveConfig.DEFAULT_SETTLE_TIME)),
+                                config.listenAddress(),
+                                config.deletionDelay(),
+                                config.remoteAckDefault(),
+                                new MoveConfig(
+                                        config.autoRebalance(),
+                                        config.replicaReplaceDelay(),
+                                        MoveConfig.DEFAULT_SETTLE_TIME))
+                        .withReplicationLag(config.bucketReplicationLag()),
                 log,
                 store);
     }
@@ -124,6 +127,11 @@ public final class ControllerProcess implements AutoCloseable {
             RatisConsensusLog.formatSoleMember(
                     new FileSystemDisk(), raftConfig, Controller.encodeInitialSnapshot(image));
         }
+    }
+
+    /** Returns whether the data directory is formatted or has joined a quorum. Its controller may be running. */
+    public static boolean hasMetadataLog(NodeConfig config) throws IOException {
+        return RatisConsensusLog.isDirectoryUsed(new FileSystemDisk(), createRaftConfig(config));
     }
 
     /** Throws if a format would refuse the data directory. A restore calls it before it claims a generation. */

@@ -234,11 +234,7 @@ final class RemoteLogBuilder extends RemoteLogComponents {
         gaps = Stream.concat(gaps.stream(), Stream.of(offsets))
                 .sorted(Comparator.comparingLong(OffsetRange::startOffset))
                 .toList();
-        if (offsets.endOffset() > supersededOffset) {
-            holeEndOffset = Math.max(holeEndOffset, offsets.endOffset());
-            lostEndOffset = Math.max(lostEndOffset, offsets.endOffset());
-            lostUploadEndOffset = Math.max(lostUploadEndOffset, offsets.endOffset());
-        }
+        recordLostObject(offsets.endOffset());
     }
 
     void deleteAllObjects() {

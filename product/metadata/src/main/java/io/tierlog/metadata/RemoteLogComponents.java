@@ -64,6 +64,15 @@ public class RemoteLogComponents {
         endOffset = offset;
     }
 
+    /** Notes a gap that ends at {@code gapEndOffset} below surviving objects, and whose records had reached the bucket. */
+    public void recordLostObject(long gapEndOffset) {
+        if (gapEndOffset > supersededOffset) {
+            holeEndOffset = Math.max(holeEndOffset, gapEndOffset);
+            lostEndOffset = Math.max(lostEndOffset, gapEndOffset);
+            lostUploadEndOffset = Math.max(lostUploadEndOffset, gapEndOffset);
+        }
+    }
+
     public RemoteLog buildRemoteLog() {
         return new RemoteLog(
                 logStartOffset,

@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param trimSequence the objects below it are redundant, and are deleted
  * @param trimIndex the index of the entry that set {@code trimSequence}
- * @param endSequence the sequence of the first seal above the objects, or {@link #UNSEALED}
+ * @param endSequence the sequence of the first seal above the objects, or {@link #UNSEALED}. After a promotion, objects from it on may
+ *     exist: a replay reads them too, and they are never deleted
  * @param extents the records of a sealed stream that were not redundant when its last object was written, by partition
  * @param statusTimeMs the cluster time of the last change of {@code status}, or of the last progress towards the seal
  * @param requiresSeal a topic has switched {@code remote.ack.enable} off while the stream was unsealed, so the stream may have
@@ -123,7 +124,7 @@ public record TailStream(
                 keySlot);
     }
 
-    TailStream withTrim(long sequence, long index) {
+    public TailStream withTrim(long sequence, long index) {
         return new TailStream(
                 streamId,
                 brokerId,

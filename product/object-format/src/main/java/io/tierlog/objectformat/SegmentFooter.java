@@ -138,7 +138,24 @@ public record SegmentFooter(
         });
     }
 
-    byte[] encodeFooter() {
+    /** Returns the footer of a copy of this object under another key. */
+    public SegmentFooter withObjectId(UUID segmentId, int uploaderEpoch) {
+        return new SegmentFooter(
+                new Identity(
+                        identity.clusterId(),
+                        identity.partitionId(),
+                        segmentId,
+                        uploaderEpoch,
+                        identity.startOffset(),
+                        identity.kind()),
+                dataEpoch,
+                checksum,
+                chunks,
+                producerSnapshot,
+                transactions);
+    }
+
+    public byte[] encodeFooter() {
         ByteBuffer payload = ByteBuffer.allocate(
                 HEADER_BYTES + chunks.size() * CHUNK_ENTRY_BYTES + computeTransactionBytes(transactions));
         IdCodec.writeId(payload, identity.clusterId());

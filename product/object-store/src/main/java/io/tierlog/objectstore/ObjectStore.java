@@ -3,6 +3,8 @@ package io.tierlog.objectstore;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -81,6 +83,11 @@ public interface ObjectStore extends AutoCloseable {
 
     /** Deletes up to 1,000 objects and returns the keys that were not deleted. A missing key counts as deleted. */
     CompletableFuture<List<String>> deleteObjects(List<String> keys);
+
+    /** Returns the {@code store.*} settings with which a process on another machine finds this bucket, if there are any. */
+    default SortedMap<String, String> describeLocation() {
+        return new TreeMap<>();
+    }
 
     @Override
     void close();

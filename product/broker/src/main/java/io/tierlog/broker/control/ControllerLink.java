@@ -107,9 +107,13 @@ final class ControllerLink implements ConnectionHandler {
         return ((ControllerMessage.Active) Objects.requireNonNull(status)).featureLevel();
     }
 
+    ControllerMessage.@Nullable Claim getClaim() {
+        return status instanceof ControllerMessage.Standby standby ? standby.claim() : null;
+    }
+
     private ControllerStatus describeController() {
 
-        if (status instanceof ControllerMessage.Standby(String haltReason, String waitReason, int _)) {
+        if (status instanceof ControllerMessage.Standby(String haltReason, String waitReason, int _, var _)) {
             return haltReason != null
                     ? new ControllerStatus(address, State.HALTED, haltReason, null)
                     : new ControllerStatus(

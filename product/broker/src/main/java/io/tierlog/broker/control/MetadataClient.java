@@ -302,6 +302,20 @@ public final class MetadataClient implements ControllerClient {
         return active.generation() >= applied.generation();
     }
 
+    /** A broker serves without a controller, also writes that do not wait for the sealed bucket. */
+    private void checkClaim(ControllerMessage.@Nullable Claim claim) {
+        AppliedPosition applied = follower.getHighestApplied();
+        if (claim != null
+                && applied != null
+                && brokerEpoch != NO_BROKER_EPOCH
+                && claim.clusterId().equals(applied.clusterId())
+                && claim.generation() > applied.generation()) {
+            stopBroker(
+                    "A restore, or the promotion of another site, has claimed generation=%d while this broker ran in generation=%d"
+                            .formatted(claim.generation(), applied.generation()));
+        }
+    }
+
     private void handleSessionMessage(ControllerLink link, ControllerMessage message) throws IOException {
         switch (message) {
             case ControllerMessage.SnapshotChunk chunk -> follower.applyChunk(chunk);
@@ -430,6 +444,7 @@ public final class MetadataClient implements ControllerClient {
     private final class LinkEvents implements ControllerLink.Listener {
         @Override
         public void onStatusChanged(ControllerLink link) {
+            checkClaim(link.getClaim());
             selectController();
         }
 

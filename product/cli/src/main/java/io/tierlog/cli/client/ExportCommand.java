@@ -7,9 +7,6 @@ import io.tierlog.server.operator.ClusterDescription;
 import io.tierlog.server.operator.OperatorClient;
 import io.tierlog.server.operator.OperatorRequest;
 import io.tierlog.server.operator.RetainedFiles;
-import java.io.BufferedOutputStream;
-import java.io.FileDescriptor;
-import java.io.FileOutputStream;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.nio.channels.FileChannel;
@@ -20,18 +17,13 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
-import org.apache.kafka.clients.consumer.ConsumerRecord;
-import org.apache.kafka.common.header.internals.RecordHeaders;
-import org.apache.kafka.common.record.internal.ControlRecordType;
-import org.apache.kafka.common.record.internal.Record;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.record.internal.RecordBatch;
-import org.apache.kafka.common.utils.Utils;
-import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 @Command(
@@ -48,12 +40,8 @@ public final class ExportCommand extends ClientCommand {
     @Option(names = "--partition", required = true, paramLabel = "INDEX", description = "The partition.")
     int partitionIndex;
 
-    @Option(names = "--key-separator", paramLabel = "TEXT", description = "Print the key and TEXT before each value.")
-    @Nullable
-    String keySeparator;
-
-    @Option(names = "--print-positions", description = "Print the partition, offset and timestamp before each record.")
-    boolean printPositions;
+    @Mixin
+    ExportPrinter.Format format;
 
     /** One broker's copy of a segment. */
     private record Copy(ClusterDescription.BrokerEntry broker, String name, RetainedFiles listing) {}
@@ -70,15 +58,14 @@ public final class ExportCommand extends ClientCommand {
         // The copies of a segment differ in length and in where they are damaged, and tail blocks overlap segments.
         VisitedBatches visitedBatches = new VisitedBatches();
         int damagedSegmentCount = 0;
-        var output = new BufferedOutputStream(new FileOutputStream(FileDescriptor.out), 64 << 10);
-        try (var printer = new RecordPrinter(output, beginStreamedResult(), keySeparator, printPositions)) {
+        try (var printer = new ExportPrinter(format, beginStreamedResult(), this::printMessage)) {
             for (List<Copy> copies : segments) {
                 boolean hasIntactCopy = false;
                 for (Copy copy : copies) {
                     BatchVisitor visitor = batch -> {
                         if (visitedBatches.addBatch(batch)
                                 && !copy.listing().isInHistory(batch.baseOffset(), batch.partitionLeaderEpoch())) {
-                            exportBatch(batch, outcomes, printer);
+                            printer.printBatch(new TopicPartition(topic, partitionIndex), batch, outcomes, _ -> true);
                         }
                     };
                     hasIntactCopy |= visitCopy(client, copy, visitor, this::printMessage);
@@ -163,32 +150,5 @@ public final class ExportCommand extends ClientCommand {
                     .content();
             Files.write(file, content, StandardOpenOption.APPEND);
         } while (content.length > 0);
-    }
-
-    private void exportBatch(RecordBatch batch, TransactionOutcomes outcomes, RecordPrinter printer)
-            throws IOException {
-        ControlRecordType marker = outcomes.findMarker(batch);
-        if (batch.isControlBatch() || marker == ControlRecordType.ABORT) {
-            return;
-        }
-        if (batch.isTransactional() && marker == null) {
-            printMessage(
-                    "Warning: the offsets [%d, %d) belong to a transaction of producerId=%d whose marker no copy has, so it may be aborted"
-                            .formatted(batch.baseOffset(), batch.nextOffset(), batch.producerId()));
-        }
-        for (Record record : batch) {
-            printer.printRecord(new ConsumerRecord<>(
-                    topic,
-                    partitionIndex,
-                    record.offset(),
-                    record.timestamp(),
-                    batch.timestampType(),
-                    record.keySize(),
-                    record.valueSize(),
-                    Utils.toNullableArray(record.key()),
-                    Utils.toNullableArray(record.value()),
-                    new RecordHeaders(record.headers()),
-                    Optional.of(batch.partitionLeaderEpoch())));
-        }
     }
 }

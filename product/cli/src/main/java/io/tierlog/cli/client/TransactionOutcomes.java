@@ -11,7 +11,7 @@ import org.apache.kafka.common.record.internal.RecordBatch;
 import org.jspecify.annotations.Nullable;
 
 /** Matches the transactional batches of retained segments with their markers. */
-final class TransactionOutcomes {
+public final class TransactionOutcomes {
     /** Logs that have diverged have different epochs at the same offset. */
     private record BatchId(long baseOffset, int leaderEpoch) {
         static BatchId fromBatch(RecordBatch batch) {
@@ -25,7 +25,7 @@ final class TransactionOutcomes {
     private int lastLeaderEpoch;
 
     /** A marker applies only to the batches that were added before it without a hole, because a hole can contain another marker. */
-    void addBatch(RecordBatch batch) {
+    public void addBatch(RecordBatch batch) {
         if (batch.baseOffset() != nextOffset || batch.partitionLeaderEpoch() < lastLeaderEpoch) {
             openBatchesByProducerId.clear();
         }

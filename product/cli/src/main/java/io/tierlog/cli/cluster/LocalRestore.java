@@ -6,6 +6,7 @@ import io.tierlog.common.config.NodeConfig;
 import io.tierlog.objectstore.ObjectStore;
 import io.tierlog.objectstore.s3.S3Config;
 import io.tierlog.objectstore.s3.S3ObjectStore;
+import io.tierlog.server.operator.OperatorClient;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -17,9 +18,11 @@ import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
 import software.amazon.awssdk.auth.credentials.AwsSessionCredentials;
 import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
 
-/** What {@code restore} needs of a local cluster: a controller's configuration, and the store as its nodes reach it. */
+/** What a restore or a promotion needs of a local cluster: a controller's configuration, and the store as its nodes reach it. */
 public final class LocalRestore {
     private static final Duration STORE_START_TIMEOUT = Duration.ofMinutes(2);
+
+    private static final int REQUEST_TIMEOUT_MS = 10_000;
 
     private final ClusterDirectory directory;
     private final ClusterLayout layout;
@@ -83,5 +86,17 @@ public final class LocalRestore {
                                         ? AwsBasicCredentials.create(accessKeyId, secretAccessKey)
                                         : AwsSessionCredentials.create(accessKeyId, secretAccessKey, sessionToken))),
                 new Metrics());
+    }
+
+    /** Starts the stopped nodes, and returns a client of the built-in super user when they serve requests. */
+    public OperatorClient startNodes(Duration timeout) throws IOException, InterruptedException {
+        ClusterStarter starter = new ClusterStarter(directory, System.getenv(), _ -> {});
+        starter.launchNodes(layout.listNodes());
+        starter.waitUntilReady(
+                layout.listNodes().stream()
+                        .filter(name -> name.kind() == NodeName.Kind.BROKER)
+                        .toList(),
+                timeout);
+        return directory.createOperatorClient(REQUEST_TIMEOUT_MS);
     }
 }

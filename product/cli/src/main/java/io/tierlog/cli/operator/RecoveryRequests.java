@@ -7,11 +7,10 @@ import io.tierlog.server.operator.OperatorRequest;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
-import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.protocol.Errors;
 
 /** Sends the requests of {@code partition recover}, for each of which the controller searches the bucket. */
-final class RecoveryRequests {
+public final class RecoveryRequests {
     private static final int MAX_CONCURRENT_PARTITIONS = 32;
     private static final Duration STORE_RETRY_TIMEOUT = Duration.ofSeconds(10);
 
@@ -34,7 +33,7 @@ final class RecoveryRequests {
     }
 
     /** Returns the results in the order of {@code partitions}. A failure ends the calls that have not completed. */
-    static <R> List<R> callForPartitions(List<TopicPartition> partitions, ParallelCalls.IoCall<TopicPartition, R> call)
+    public static <P, R> List<R> callForPartitions(List<P> partitions, ParallelCalls.IoCall<P, R> call)
             throws IOException {
         return ParallelCalls.applyToAll(partitions, MAX_CONCURRENT_PARTITIONS, call);
     }

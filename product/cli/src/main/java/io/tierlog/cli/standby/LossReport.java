@@ -3,6 +3,7 @@ package io.tierlog.cli.standby;
 import io.tierlog.cli.support.TextTable;
 import io.tierlog.common.OffsetRange;
 import io.tierlog.controller.standby.PartitionSurvey;
+import io.tierlog.metadata.Topic;
 import java.util.List;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +27,10 @@ final class LossReport {
                         .flatMap(partition -> partition.missingKeys().stream())
                         .map("The replica is missing the object %s\n"::formatted)
                         .collect(Collectors.joining())
+                + (partitions.stream().anyMatch(LossReport::mayLackCheckpoint)
+                        ? "A segment of %s is lost. If it has a checkpoint, groups lose older commits too.\n"
+                                .formatted(Topic.OFFSETS_TOPIC_NAME)
+                        : "")
                 + "%d offsets in %d of %d partitions are known to be lost."
                         .formatted(
                                 losses.stream()
@@ -45,5 +50,11 @@ final class LossReport {
                 : ranges.stream()
                         .map(range -> range.startOffset() + "-" + (range.endOffset() - 1))
                         .collect(Collectors.joining(","));
+    }
+
+    private static boolean mayLackCheckpoint(PartitionSurvey partition) {
+        return partition.topic().equals(Topic.OFFSETS_TOPIC_NAME)
+                && !partition.missingKeys().isEmpty()
+                && !partition.listKnownLosses().isEmpty();
     }
 }

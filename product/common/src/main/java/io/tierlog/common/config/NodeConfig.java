@@ -51,6 +51,7 @@ public record NodeConfig(
         int shardCount,
         Duration producerIdExpiration,
         Duration deletionDelay,
+        Duration bucketReplicationLag,
         boolean remoteAckDefault,
         Duration offsetsRetention,
         Duration maxTransactionTimeout,
@@ -120,6 +121,18 @@ public record NodeConfig(
                         .formatted(store.caFile, store.endpoint));
             }
             return store;
+        }
+
+        /** Returns the values for {@link #parse}, except the path of a local file. */
+        public SortedMap<String, String> describeLocation() {
+            SortedMap<String, String> values = new TreeMap<>(Map.of("store.bucket", bucket));
+            Optional.ofNullable(endpoint).ifPresent(value -> values.put("store.endpoint", value.toString()));
+            Optional.ofNullable(region).ifPresent(value -> values.put("store.region", value));
+            Optional.ofNullable(encryption).ifPresent(value -> values.put("store.sse", value));
+            if (api == StoreApi.GCS) {
+                values.put("store.api", "gcs");
+            }
+            return values;
         }
 
         /** Returns these settings with {@code defaultRegion}, unless they name a region. */
@@ -228,6 +241,7 @@ public record NodeConfig(
                 Settings.SHARD_COUNT.findValue(values).orElseGet(NodeConfig::computeDefaultShardCount),
                 Settings.PRODUCER_ID_EXPIRATION.findValue(values).orElse(Duration.ofDays(7)),
                 Settings.DELETION_DELAY.findValue(values).orElse(Duration.ofHours(24)),
+                Settings.REPLICATION_LAG.findValue(values).orElse(Duration.ZERO),
                 parseRemoteAckDefault(values),
                 Settings.OFFSETS_RETENTION.findValue(values).orElse(Duration.ofDays(400)),
                 Settings.MAX_TRANSACTION_TIMEOUT.findValue(values).orElse(Duration.ofHours(1)),
@@ -292,6 +306,7 @@ public record NodeConfig(
                 newShardCount,
                 producerIdExpiration,
                 deletionDelay,
+                bucketReplicationLag,
                 remoteAckDefault,
                 offsetsRetention,
                 maxTransactionTimeout,

@@ -60,9 +60,8 @@ final class Settings {
     static final Setting<Duration> OFFSETS_RETENTION = new Setting<>(
             "offsets.retention.ms", value -> Duration.ofMillis(parsePositiveNumber(value, Long.MAX_VALUE)));
 
-    static final Setting<Duration> DELETION_DELAY = new Setting<>(
-            "deletion.delay.ms",
-            value -> Duration.ofMillis(value.equals("0") ? 0 : parsePositiveNumber(value, Long.MAX_VALUE / 1_000_000)));
+    static final Setting<Duration> DELETION_DELAY = new Setting<>("deletion.delay.ms", Settings::parseDelay);
+    static final Setting<Duration> REPLICATION_LAG = new Setting<>("bucket.replication.lag.ms", Settings::parseDelay);
     static final Setting<Boolean> AUTO_REBALANCE = new Setting<>("auto.rebalance.enable", Settings::parseBoolean);
     static final Setting<Duration> REPLICA_REPLACE_DELAY = new Setting<>(
             "replica.replace.delay.ms",
@@ -128,6 +127,7 @@ final class Settings {
             SHARD_COUNT,
             PRODUCER_ID_EXPIRATION,
             DELETION_DELAY,
+            REPLICATION_LAG,
             AUTO_REBALANCE,
             REPLICA_REPLACE_DELAY,
             REMOTE_ACK_DEFAULT,
@@ -276,5 +276,9 @@ final class Settings {
                     "a URL cannot hold credentials; set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY");
         }
         return URI.create(scheme + value.substring(scheme.length()));
+    }
+
+    private static Duration parseDelay(String value) {
+        return Duration.ofMillis(value.equals("0") ? 0 : parsePositiveNumber(value, Long.MAX_VALUE / 1_000_000));
     }
 }

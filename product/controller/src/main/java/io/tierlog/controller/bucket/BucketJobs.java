@@ -15,6 +15,7 @@ import io.tierlog.metadata.Partition;
 import io.tierlog.metadata.decision.AbortedUploads;
 import io.tierlog.metadata.decision.EntryBuilder;
 import io.tierlog.metadata.rpc.RequestTraits;
+import io.tierlog.metadata.wire.LogEntry;
 import io.tierlog.objectformat.MetadataListing;
 import io.tierlog.objectformat.TailKey;
 import io.tierlog.objectstore.ObjectStore;
@@ -42,6 +43,9 @@ public final class BucketJobs {
         void confirmLeadership(Runnable onConfirmed);
 
         void haltController(String reason);
+
+        /** Halts because the bucket has a claim of the later {@code generation}, and stops the brokers. */
+        void haltForClaim(int generation);
 
         /** Returns the {@link LogEntry#leadershipId} of the latest committed entry. */
         long getLeadershipId();

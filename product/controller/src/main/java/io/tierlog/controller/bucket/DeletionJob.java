@@ -97,7 +97,7 @@ final class DeletionJob {
                 .deletionQueue()
                 .getDueDeletions(
                         image.clusterTimeMs(),
-                        config.gracePeriod().toMillis(),
+                        config.gracePeriod().plus(config.replicationLag()).toMillis(),
                         config.abortedSweepDelays().getFirst().toMillis(),
                         publishedIndexSupplier.getAsLong(),
                         config.deletionBatchSize() + retries.size() + completedSweepCounts.size(),

@@ -27,12 +27,14 @@ final class GenerationCheck {
     private final BucketJobs.Host host;
     private final UUID proposedBucketId;
     private boolean markerSeen;
+    private boolean isMarkerCurrent;
 
     /** {@code proposedBucketId} is a new id, which is used if the image has none. */
     GenerationCheck(EventLoop loop, ObjectStore store, BucketJobs.Host host, UUID proposedBucketId) {
         this.loop = loop;
         this.bucket = new MetadataBucket(store);
         this.host = host;
+        this.isMarkerCurrent = store.describeLocation().isEmpty();
         this.proposedBucketId = proposedBucketId;
     }
 
@@ -78,15 +80,14 @@ final class GenerationCheck {
                             ? null
                             : listing.snapshots().getLast();
                     if (listing.generation() > image.generation()) {
-                        host.haltController(
-                                "a restore has claimed generation=%d in the bucket, and this quorum has generation=%d. Erase its data directory to join the restored quorum"
-                                        .formatted(listing.generation(), image.generation()));
+                        host.haltForClaim(listing.generation());
                     } else if (newest != null
                             && newest.generation() == image.generation()
                             && newest.index() > image.position().index()) {
                         haltForLostEntry(newest.index());
                     } else if (bucketId != null && listing.bucketIds().contains(bucketId)) {
                         markerSeen = true;
+                        refreshMarker(bucketId);
                         onCurrent.accept(listing);
                     } else {
                         writeMarker(bucketId, listing, () -> checkGeneration(onCurrent, onFailure), onFailure);
@@ -104,6 +105,15 @@ final class GenerationCheck {
                         .formatted(index, endIndex)));
     }
 
+    /** The marker may be from a release without its content, or from before a change of the bucket's address. */
+    private void refreshMarker(UUID bucketId) {
+        if (!isMarkerCurrent) {
+            isMarkerCurrent = true;
+            loop.handleCompletion(
+                    bucket.writeMarker(host.getImage().clusterId(), bucketId), _ -> {}, _ -> isMarkerCurrent = false);
+        }
+    }
+
     /** Marks the bucket for a new generation, or writes a marker again that was deleted during this leadership. */
     private void writeMarker(
             @Nullable UUID bucketId, MetadataListing listing, Runnable onCommit, Consumer<Throwable> onFailure) {
@@ -115,9 +125,10 @@ final class GenerationCheck {
                     "store.bucket is not the bucket of clusterId=%s: it lacks the metadata of generation=%d. Check store.bucket and store.endpoint"
                             .formatted(image.clusterId(), image.generation())));
         } else {
+            isMarkerCurrent = true;
             UUID markerId = Objects.requireNonNullElse(bucketId, proposedBucketId);
             loop.handleCompletion(
-                    bucket.putEmptyObject(MetadataListing.formatMarkerKey(image.clusterId(), markerId)),
+                    bucket.writeMarker(image.clusterId(), markerId),
                     _ -> host.proposeDecision(entry -> entry.identifyBucket(markerId), onCommit),
                     onFailure);
         }

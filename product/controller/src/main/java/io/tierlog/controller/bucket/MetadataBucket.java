@@ -120,11 +120,30 @@ public final class MetadataBucket {
      * next listing. A restore claims first and loads the metadata afterwards, which then covers all that they delete.
      */
     public CompletableFuture<Integer> claimGeneration(UUID clusterId) {
-        return listCluster(clusterId)
-                .thenCompose(listing -> claimFirstFreeGeneration(clusterId, listing.generation() + 1));
+        return claimGeneration(clusterId, 1);
     }
 
-    /** Writes a marker or a probe, of which only the key is read. */
+    /** Like {@link #claimGeneration(UUID)}, but skips the generations below {@code minGeneration}. */
+    public CompletableFuture<Integer> claimGeneration(UUID clusterId, int minGeneration) {
+        return listCluster(clusterId)
+                .thenCompose(listing ->
+                        claimFirstFreeGeneration(clusterId, Math.max(minGeneration, listing.generation() + 1)));
+    }
+
+    /** Returns false if {@code generation} was claimed already. */
+    public CompletableFuture<Boolean> writeClaim(UUID clusterId, int generation) {
+        return store.putObjectIfAbsent(
+                MetadataListing.formatClaimKey(clusterId, generation),
+                ByteBuffer.wrap(CLAIM_FORMAT.encode(new byte[0])));
+    }
+
+    CompletableFuture<Void> writeMarker(UUID clusterId, UUID bucketId) {
+        return store.putObject(
+                MetadataListing.formatMarkerKey(clusterId, bucketId),
+                new BucketMarker(store.describeLocation()).encodeObject());
+    }
+
+    /** Writes a probe, of which only the key is read. */
     public CompletableFuture<Void> putEmptyObject(String key) {
         return store.putObject(key, ByteBuffer.allocate(0));
     }
@@ -144,9 +163,7 @@ public final class MetadataBucket {
             return CompletableFuture.failedFuture(new IOException(
                     "clusterId=%s has used all %d generations".formatted(clusterId, Restoration.MAX_GENERATION)));
         }
-        return store.putObjectIfAbsent(
-                        MetadataListing.formatClaimKey(clusterId, generation),
-                        ByteBuffer.wrap(CLAIM_FORMAT.encode(new byte[0])))
+        return writeClaim(clusterId, generation)
                 .thenCompose(isClaimed -> isClaimed
                         ? CompletableFuture.completedFuture(generation)
                         : claimFirstFreeGeneration(clusterId, generation + 1));

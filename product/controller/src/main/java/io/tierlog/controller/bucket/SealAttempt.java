@@ -51,6 +51,8 @@ final class SealAttempt {
         void onFailure(Throwable error);
     }
 
+    private static final long MAX_EXTRA_SEAL_DISTANCE = 1 << 16;
+
     private final EventLoop loop;
     private final ObjectStore store;
     private final Supplier<Backoff> backoffFactory;
@@ -86,6 +88,11 @@ final class SealAttempt {
         this.extraSealDistance = extraSealDistance;
         this.unreadableKey = unreadableKey;
         this.listener = listener;
+    }
+
+    /** Returns the distance of the extra seal after a running writer has outrun an attempt with {@code distance}. */
+    static long raiseExtraSealDistance(long distance) {
+        return Math.clamp(2 * distance, 4 * WINDOW_SIZE, MAX_EXTRA_SEAL_DISTANCE);
     }
 
     void startAttempt() {

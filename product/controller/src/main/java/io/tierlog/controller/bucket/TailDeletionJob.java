@@ -43,6 +43,7 @@ final class TailDeletionJob {
     private final BucketJobs.Host host;
     private final GenerationCheck generationCheck;
     private final Backoff backoff;
+    private final DelayedTrims delayedTrims;
     private final LongSupplier publishedIndexSupplier;
     private final Map<Long, Sweeps> sweepsByStreamId = new HashMap<>();
     private final Map<Long, Progress> progressByStreamId = new HashMap<>();
@@ -57,6 +58,7 @@ final class TailDeletionJob {
             Backoff backoff,
             LongSupplier publishedIndexSupplier) {
         this.config = config;
+        this.delayedTrims = new DelayedTrims(config.replicationLag());
         this.loop = loop;
         this.store = store;
         this.metrics = metrics;
@@ -70,7 +72,7 @@ final class TailDeletionJob {
         MetadataImage image = host.getImage();
         sweepsByStreamId.keySet().retainAll(image.tail().streams().keySet());
         progressByStreamId.keySet().retainAll(image.tail().streams().keySet());
-        List<TailStream> streams = image.tail().streams().values().stream()
+        List<TailStream> streams = delayedTrims.listStreams(image).stream()
                 .filter(stream -> isDue(stream, image.clusterTimeMs()))
                 .toList();
         if (streams.isEmpty() || !image.deletionQueue().enabled()) {

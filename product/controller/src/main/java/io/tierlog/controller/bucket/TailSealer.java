@@ -7,7 +7,6 @@ import io.tierlog.common.io.EventLoop;
 import io.tierlog.common.io.Futures;
 import io.tierlog.metadata.TailExtent;
 import io.tierlog.metadata.TailStream;
-import io.tierlog.objectformat.TailPosition;
 import io.tierlog.objectstore.ObjectStore;
 import java.util.HashMap;
 import java.util.List;
@@ -29,9 +28,6 @@ final class TailSealer {
 
     /** A request fails after this many failed attempts to seal a stream; the sealing goes on. */
     private static final int MAX_AWAITED_FAILURE_COUNT = 4;
-
-    /** Bounds the distance of the extra seal, which doubles with each attempt that a running writer has outrun. */
-    private static final long MAX_EXTRA_SEAL_DISTANCE = 1 << 16;
 
     /** The attempts to seal one stream. */
     private final class Sealing implements SealAttempt.Listener {
@@ -74,8 +70,7 @@ final class TailSealer {
         /** A broker that is cut off from the controllers still writes. */
         @Override
         public void onKeyTaken() {
-            extraSealDistance =
-                    Math.clamp(2 * extraSealDistance, 4 * TailPosition.WINDOW_SIZE, MAX_EXTRA_SEAL_DISTANCE);
+            extraSealDistance = SealAttempt.raiseExtraSealDistance(extraSealDistance);
             startAttempt(this);
         }
 

@@ -58,8 +58,12 @@ final class RaftDirectory {
     }
 
     /** Throws if this directory has ever been formatted or joined a quorum. */
+    boolean isUsed() throws IOException {
+        return disk.exists(identityPath) || disk.exists(getLogDirectory());
+    }
+
     void requireUnused() throws IOException {
-        if (disk.exists(identityPath) || disk.exists(getLogDirectory())) {
+        if (isUsed()) {
             throw new IOException("Cannot format data.directory=%s: it already holds a controller's metadata log"
                     .formatted(dataDirectory));
         }

@@ -96,6 +96,10 @@ public final class RatisConsensusLog implements ConsensusLog, AutoCloseable {
         return new RaftDirectory(disk, config.dataDirectory()).readFeatureLevel();
     }
 
+    public static boolean isDirectoryUsed(Disk disk, RaftConfig config) throws IOException {
+        return new RaftDirectory(disk, config.dataDirectory()).isUsed();
+    }
+
     /** Throws if the directory would be refused by a format. */
     public static void requireUnusedDirectory(Disk disk, RaftConfig config) throws IOException {
         new RaftDirectory(disk, config.dataDirectory()).requireUnused();

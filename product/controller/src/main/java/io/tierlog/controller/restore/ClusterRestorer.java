@@ -50,28 +50,38 @@ public final class ClusterRestorer {
             throws IOException, InterruptedException {
         ControllerProcess.requireUnusedDirectory(config);
         UUID selectedId = selectCluster(new MetadataBucket(store), clusterId);
-        RunningClusterCheck.requireStoppedControllers(config, selectedId);
-        RunningClusterCheck.requireUnansweredProbe(store, selectedId);
+        requireStoppedControllers(config, store, selectedId);
         if (brokerProbe != null) {
             RunningClusterCheck.requireStoppedBrokers(
                     config, MetadataLoader.loadImage(store, selectedId, new TreeMap<>()), brokerProbe);
         }
         Result result = restoreImage(store, selectedId);
+        formatController(config, result.image(), "Restore");
+        return result.report();
+    }
+
+    /** Fails if a controller in {@code config} runs, or any that uses {@code store}. It takes 8 s. */
+    public static void requireStoppedControllers(NodeConfig config, ObjectStore store, UUID clusterId)
+            throws IOException, InterruptedException {
+        RunningClusterCheck.requireStoppedControllers(config, clusterId);
+        RunningClusterCheck.requireUnansweredProbe(store, clusterId);
+    }
+
+    /** Formats the controller {@code config} with the first image of a generation, and an audit event of {@code operation}. */
+    public static void formatController(NodeConfig config, MetadataImage image, String operation) throws IOException {
         AuditAction action = new AuditAction(
                 Requester.createForNode(config.advertisedHost()),
-                "Restore",
+                operation,
                 "cluster",
                 false,
                 "snapshotGeneration="
-                        + Objects.requireNonNull(result.image().restoreState()).generation(),
-                "generation=" + result.image().generation());
+                        + Objects.requireNonNull(image.restoreState()).generation(),
+                "generation=" + image.generation());
         ControllerProcess.formatFromImage(
                 config,
-                result.image()
-                        .applyEntry(
-                                result.image().position(),
-                                List.of(new MetadataRecord.ActionAudited(System.currentTimeMillis(), action))));
-        return result.report();
+                image.applyEntry(
+                        image.position(),
+                        List.of(new MetadataRecord.ActionAudited(System.currentTimeMillis(), action))));
     }
 
     /**

@@ -1,6 +1,5 @@
 package io.tierlog.controller.standby;
 
-import io.netty.buffer.ByteBufUtil;
 import io.tierlog.common.OffsetRange;
 import io.tierlog.common.PartitionId;
 import io.tierlog.metadata.MetadataImage;
@@ -9,10 +8,10 @@ import io.tierlog.metadata.PageReference;
 import io.tierlog.metadata.RemoteLog;
 import io.tierlog.metadata.RemoteSegment;
 import io.tierlog.metadata.Topic;
-import io.tierlog.objectformat.ManifestPages;
 import io.tierlog.objectformat.ObjectKeys;
 import io.tierlog.objectstore.ObjectStore.ObjectSummary;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -27,6 +26,9 @@ import java.util.stream.Stream;
 
 /** Compares the chain of one partition with a listing of the bucket, and yields its {@link ChainSurvey}. */
 final class ChainSearch {
+    /** An older segment that is missing is an ordinary lost object, which {@code verify} finds. */
+    private static final Duration MAX_REPLICATION_DELAY = Duration.ofDays(1);
+
     private final ReplicaBucket bucket;
     private final MetadataImage image;
     private final PartitionId partitionId;
@@ -46,7 +48,7 @@ final class ChainSearch {
         this.startOffset = log.endOffset();
     }
 
-    /** Reads the pages that the old site may have changed lately or may still change, and those from a missing one on. */
+    /** Reads the pages that have recent entries or that the old site may still replace, and those from a missing one on. */
     static ChainSearch startSearch(ReplicaBucket bucket, MetadataImage image, PartitionId partitionId)
             throws IOException, InterruptedException {
         ChainSearch search = new ChainSearch(
@@ -111,17 +113,11 @@ final class ChainSearch {
         int maxKeptCount = hasStableSegments(Objects.requireNonNull(image.getTopic(partitionId.topicId())))
                 ? log.pages().size() - 1
                 : 0;
-        while (keptPageCount < maxKeptCount && isPresent(log.pages().get(keptPageCount))) {
+        while (keptPageCount < maxKeptCount && isSettled(log.pages().get(keptPageCount))) {
             keptPageCount++;
         }
         for (PageReference page : log.pages().subList(keptPageCount, log.pages().size())) {
-            String key = formatKey(page);
-            bucket.readIfIntact(
-                            key,
-                            reader -> reader.readObject(
-                                    key,
-                                    response -> ManifestPages.decodePage(
-                                            partitionId, page, ByteBufUtil.getBytes(response))))
+            bucket.readPage(image.clusterId(), partitionId, page)
                     .ifPresentOrElse(committedEntries::addAll, () -> missingPages.add(page));
         }
         committedEntries.addAll(log.segments());
@@ -133,8 +129,10 @@ final class ChainSearch {
                 .reduce(log.endOffset(), Math::min);
     }
 
-    private boolean isPresent(PageReference page) throws IOException, InterruptedException {
-        return bucket.callStore(store -> store.findObjectSize(formatKey(page))).isPresent();
+    private boolean isSettled(PageReference page) throws IOException, InterruptedException {
+        return image.clusterTimeMs() - page.lastCommitTimeMs() > MAX_REPLICATION_DELAY.toMillis()
+                && bucket.callStore(store -> store.findObjectSize(formatKey(page)))
+                        .isPresent();
     }
 
     /** An object inside a gap has arrived after an earlier promotion, and the gap stays empty. */

@@ -64,6 +64,13 @@ public final class LagProbe {
         return findTime(readHeartbeat(store, image), image, _ -> true);
     }
 
+    /** Returns {@link Result#completeTime} for a caller that has listed the streams itself. */
+    static @Nullable Instant findCompleteTime(
+            ObjectStore store, MetadataImage image, Predicate<BucketHeartbeat.StreamEnd> hasArrived)
+            throws IOException, InterruptedException {
+        return findTime(readHeartbeat(store, image), image, hasArrived);
+    }
+
     /** {@code image} is the latest that the replica yields. */
     public Result measureLag(MetadataImage image) throws IOException, InterruptedException {
         BucketHeartbeat heartbeat = readHeartbeat(store, image);

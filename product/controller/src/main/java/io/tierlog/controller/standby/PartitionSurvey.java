@@ -8,6 +8,7 @@ import java.util.stream.Stream;
 /**
  * What a promotion would keep of one partition. All end offsets are exclusive.
  *
+ * @param replayStartOffset where the restored chain ends, and the recovery continues
  * @param endOffset the end of the last served record. Whatever the old site has accepted from there on is lost
  * @param lostRanges the offsets below {@code endOffset} that no object continues, and that become gaps
  * @param knownEndOffset the end of the records that the replica shows to have existed, and at least {@code endOffset}
@@ -17,6 +18,7 @@ import java.util.stream.Stream;
 public record PartitionSurvey(
         PartitionId partitionId,
         String topic,
+        long replayStartOffset,
         long endOffset,
         List<OffsetRange> lostRanges,
         long knownEndOffset,
@@ -32,5 +34,17 @@ public record PartitionSurvey(
 
     public String formatName() {
         return topic + "-" + partitionId.index();
+    }
+
+    public PartitionSurvey withLoss(long newEndOffset, List<OffsetRange> newLostRanges, long newKnownEndOffset) {
+        return new PartitionSurvey(
+                partitionId,
+                topic,
+                replayStartOffset,
+                newEndOffset,
+                newLostRanges,
+                newKnownEndOffset,
+                exportableRanges,
+                missingKeys);
     }
 }

@@ -7,6 +7,7 @@ import io.tierlog.metadata.MetadataImage;
 import io.tierlog.metadata.RemoteLog;
 import io.tierlog.metadata.TailExtent;
 import io.tierlog.metadata.decision.UnknownPartitions;
+import io.tierlog.objectformat.SnapshotId;
 import io.tierlog.objectstore.ObjectStore;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -96,6 +97,19 @@ public final class ReplicaSurvey {
         return damageByKey;
     }
 
+    /** Returns whether a promotion would use the same metadata and segments, and replay the same records. */
+    boolean hasSameContents(ReplicaSurvey other) {
+        return SnapshotId.fromImage(image).equals(SnapshotId.fromImage(other.image)) && plans.equals(other.plans);
+    }
+
+    /** Returns whether the blocks of a stream below {@code sequence} are present or trimmed. */
+    boolean hasTailObjects(long streamId, long sequence) {
+        return streams.stream()
+                .filter(survey -> survey.stream().streamId() == streamId)
+                .allMatch(survey ->
+                        survey.findFirstMissingSequence(survey.stream().trimSequence()) >= sequence);
+    }
+
     List<StreamSurvey> getStreams() {
         return streams;
     }
@@ -114,6 +128,7 @@ public final class ReplicaSurvey {
         partitions.add(new PartitionSurvey(
                 partitionId,
                 Objects.requireNonNull(image.getTopic(partitionId.topicId())).name(),
+                plan.chainEndOffset(),
                 plan.endOffset(),
                 plan.lostRanges().stream()
                         .flatMap(range -> range.subtractRanges(obsoleteRanges).stream())

@@ -12,19 +12,20 @@ import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /**
  * The records of one tail stream that a replica of the bucket holds. Any key may be missing, so no index is trusted for the objects
  * before it, unless all of their keys are listed.
  *
- * @param presentSequences the keys with an object or a seal
+ * @param presentSequences the keys with an object or a seal, and those whose blocks a later object repeats
  * @param objectEndSequence the sequence after the highest object, and at least the trim
  */
 record StreamSurvey(TailStream stream, Set<Long> presentSequences, long objectEndSequence, List<Piece> pieces) {
@@ -50,7 +51,7 @@ record StreamSurvey(TailStream stream, Set<Long> presentSequences, long objectEn
         });
     }
 
-    /** Returns the first key from {@code startSequence} on that has neither an object nor a seal, and at most {@link #objectEndSequence}. */
+    /** Returns the first key from {@code startSequence} on outside {@link #presentSequences}, and at most {@link #objectEndSequence}. */
     long findFirstMissingSequence(long startSequence) {
         long sequence = startSequence;
         while (sequence < objectEndSequence && presentSequences.contains(sequence)) {
@@ -85,7 +86,7 @@ record StreamSurvey(TailStream stream, Set<Long> presentSequences, long objectEn
 
     private static StreamSurvey surveyStream(ReplicaBucket bucket, TailStream stream, TailKey firstKey)
             throws IOException, InterruptedException {
-        Set<Long> presentSequences = new HashSet<>();
+        Set<Long> presentSequences = ConcurrentHashMap.newKeySet();
         List<List<ObjectSummary>> runs = new ArrayList<>();
         long previousSequence = -1;
         for (ObjectSummary object : bucket.listObjects(
@@ -102,7 +103,7 @@ record StreamSurvey(TailStream stream, Set<Long> presentSequences, long objectEn
                 previousSequence = sequence;
             }
         }
-        List<Piece> pieces = ReplicaBucket.applyToAll(runs, run -> readRun(bucket, run)).stream()
+        List<Piece> pieces = ReplicaBucket.applyToAll(runs, run -> readRun(bucket, run, presentSequences)).stream()
                 .flatMap(List::stream)
                 .toList();
         return new StreamSurvey(
@@ -110,13 +111,16 @@ record StreamSurvey(TailStream stream, Set<Long> presentSequences, long objectEn
     }
 
     /** Reads consecutive objects from both ends, each up to an index without bases. The difference of those two has the records between them. */
-    private static List<Piece> readRun(ReplicaBucket bucket, List<ObjectSummary> run) throws IOException {
+    private static List<Piece> readRun(ReplicaBucket bucket, List<ObjectSummary> run, Set<Long> presentSequences)
+            throws IOException {
         Deque<ObjectSummary> unreadObjects = new ArrayDeque<>(run);
         List<TailObject> lowerIndexes = readUntilCompleteIndex(bucket, unreadObjects);
         List<TailObject> upperIndexes = readUntilCompleteIndex(bucket, unreadObjects.reversed());
         List<Piece> pieces = new ArrayList<>();
         for (TailObject index :
                 Stream.concat(lowerIndexes.stream(), upperIndexes.stream()).toList()) {
+            LongStream.range(index.position().firstSequence(), index.position().sequence())
+                    .forEach(presentSequences::add);
             index.sections()
                     .forEach(section -> pieces.add(new Piece(index.position().sequence(), section.extent())));
         }

@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * {@link SmileFormat}. It is split into fragments, each a batch with one Kafka record, whose value is a
  * flags byte followed by the fragment.
  */
-final class EntryCodec {
+public final class EntryCodec {
     private static final SmileFormat FORMAT =
             new SmileFormat("Consumer group entry", 0x544C4752, EntryCodec::createBuilder);
     private static final int FIRST_FRAGMENT = 1;
@@ -60,11 +60,11 @@ final class EntryCodec {
     }
 
     /** Joins fragments. It drops an entry whose start a checkpoint has deleted, or whose end a failed leader never wrote. */
-    static final class Decoder {
+    public static final class Decoder {
         private @Nullable ByteArrayOutputStream partialEntry;
 
         /** Returns the records of the entry that {@code value} completes, if any. {@code source} is for error messages. */
-        List<GroupRecord> decodeFragment(ByteBuffer value, Object source) throws IOException {
+        public List<GroupRecord> decodeFragment(ByteBuffer value, Object source) throws IOException {
             if (!value.hasRemaining()) {
                 throw new CorruptDataException("The consumer group fragment at " + source + " is empty");
             }

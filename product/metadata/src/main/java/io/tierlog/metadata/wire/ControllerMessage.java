@@ -23,8 +23,14 @@ public sealed interface ControllerMessage {
             implements ControllerMessage {}
 
     /** The status of any other controller; {@code haltReason} is set if it refuses to become active, and {@code waitReason} if it is in no quorum. */
-    record Standby(@Nullable String haltReason, @Nullable String waitReason, int featureLevel)
-            implements ControllerMessage {}
+    record Standby(
+            @Nullable String haltReason,
+            @Nullable String waitReason,
+            int featureLevel,
+            @Nullable Claim claim) implements ControllerMessage {}
+
+    /** The claim of a restore or of a promotion's fence, at which a controller has halted. */
+    record Claim(UUID clusterId, int generation) {}
 
     /** Sent periodically by every controller, for monitoring only; {@code cluster} is null unless it is the active one. */
     record ClockReading(long wallClockMs, @Nullable ClusterClocks cluster) implements ControllerMessage {}

@@ -21,6 +21,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.LongAdder;
@@ -88,6 +89,11 @@ public final class S3ObjectStore implements ObjectStore {
     public static S3ObjectStore create(NodeConfig.Store settings, Metrics metrics) {
         return new S3ObjectStore(
                 S3Config.createForNode(settings, System.getenv(), S3Config.DEFAULT_MAX_CONNECTIONS), metrics);
+    }
+
+    @Override
+    public SortedMap<String, String> describeLocation() {
+        return config.store().describeLocation();
     }
 
     @Override

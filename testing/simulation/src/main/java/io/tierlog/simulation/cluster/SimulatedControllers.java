@@ -7,6 +7,7 @@ import io.tierlog.controller.restore.ClusterRestorer;
 import io.tierlog.metadata.MetadataImage;
 import io.tierlog.metadata.placement.MoveConfig;
 import io.tierlog.objectstore.ObjectStore;
+import io.tierlog.runtime.system.ParallelCalls;
 import io.tierlog.simulatedio.SimulatedBucket;
 import io.tierlog.simulatedio.SimulatedNode;
 import io.tierlog.simulatedio.Simulation;
@@ -32,6 +33,7 @@ public final class SimulatedControllers {
     private final List<SimulatedNode> nodes;
     private SimulatedQuorum quorum;
     private Duration deletionDelay = Duration.ZERO;
+    private Duration replicationLag = Duration.ZERO;
     private boolean remoteAckDefault = true;
     private MoveConfig moveConfig = TinyConfigs.DEFAULT_MOVES;
     private final Map<SimulatedNode, Controller> controllers = new LinkedHashMap<>();
@@ -51,6 +53,11 @@ public final class SimulatedControllers {
 
     public SimulatedQuorum getQuorum() {
         return quorum;
+    }
+
+    /** Sets {@code bucket.replication.lag.ms} of the controllers that start later. */
+    public void setReplicationLag(Duration lag) {
+        replicationLag = lag;
     }
 
     public Duration getDeletionDelay() {
@@ -84,7 +91,8 @@ public final class SimulatedControllers {
                 Controller controller = new Controller(
                         environment,
                         TinyConfigs.createControllerConfig(
-                                getAddress(node), deletionDelay, remoteAckDefault, moveConfig),
+                                        getAddress(node), deletionDelay, remoteAckDefault, moveConfig)
+                                .withReplicationLag(replicationLag),
                         quorum.createLog(node),
                         simulation.getObjectStore().createClient(node));
                 controllers.put(node, controller);
@@ -99,21 +107,31 @@ public final class SimulatedControllers {
 
     /** Destroys the metadata log, and restores it from the bucket. The controllers are stopped afterwards. */
     public void restoreFromBucket() {
+        restoreFromBucket(store -> ClusterRestorer.restoreImage(store, null).image());
+    }
+
+    /** Like {@link #restoreFromBucket()}, with the image that {@code restorer} builds from the bucket. */
+    public void restoreFromBucket(ParallelCalls.IoCall<ObjectStore, MetadataImage> restorer) {
         nodes.forEach(SimulatedNode::losePower);
         quorum.setAvailable(false);
         controllers.clear();
         // A restore blocks on its store calls from several threads, so it runs on a copy of the bucket with its own
         // events.
-        Simulation restoreSimulation = new Simulation(0);
-        copyMissingObjects(simulation, restoreSimulation);
+        Simulation restoreSimulation = copyBucket(simulation);
         try {
-            committedImage = ClusterRestorer.restoreImage(createBlockingStore(restoreSimulation), null)
-                    .image();
+            committedImage = restorer.applyTo(createBlockingStore(restoreSimulation));
         } catch (IOException | InterruptedException e) {
             throw new AssertionError("The restore failed", e);
         }
         copyMissingObjects(restoreSimulation, simulation);
         quorum = new SimulatedQuorum(simulation, nodes, Controller.encodeInitialSnapshot(committedImage));
+    }
+
+    /** Returns a new simulation whose bucket has the objects of {@code source}. */
+    public static Simulation copyBucket(Simulation source) {
+        Simulation copy = new Simulation(0);
+        copyMissingObjects(source, copy);
+        return copy;
     }
 
     /** Returns a client of the simulation's store whose calls run the simulation until they are complete. */

@@ -5,6 +5,8 @@ import io.tierlog.coordinator.participant.TransactionalWrite;
 import io.tierlog.simulation.cluster.SimulatedCluster;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 
 /** Transactional producers and a {@code read_committed} reader, for scenarios that choose each request. */
@@ -33,9 +35,19 @@ public final class ScriptedTransactions {
 
     /** Returns whether {@code transaction} has a visible record. A visible record of an open or aborted transaction is an {@link AssertionError}. */
     public boolean isVisible(TransactionHistory.Transaction transaction, PartitionId partitionId) {
+        return !readVisible(List.of(transaction), partitionId).isEmpty();
+    }
+
+    /** Returns the offset of a record of each of {@code transactions} that {@link #isVisible}. */
+    public Map<TransactionHistory.Transaction, Long> readVisible(
+            List<TransactionHistory.Transaction> transactions, PartitionId partitionId) {
         Map<TransactionHistory.Position, Long> visibleRecords = new HashMap<>();
         new CommittedConsumer(cluster, history, partitionId, visibleRecords).readToEnd(Duration.ofMinutes(1));
-        return visibleRecords.containsValue(transaction.id);
+        Map<TransactionHistory.Transaction, Long> offsets = new LinkedHashMap<>();
+        visibleRecords.forEach((position, id) -> transactions.stream()
+                .filter(transaction -> transaction.id == id)
+                .forEach(transaction -> offsets.put(transaction, position.offset())));
+        return offsets;
     }
 
     /** Returns whether the group of {@code producer} has the offset that {@code transaction} has staged. */

@@ -185,15 +185,18 @@ class BucketJobsTest {
         List<String> keys = commitSegments(2);
         expireSegments(2);
         simulation.runFor(Duration.ofSeconds(5));
+        allowBrokersToStopForClaim();
         assertThat(simulation.await(metadataBucket.claimGeneration(clusterId))).isEqualTo(1);
         simulation.runFor(Duration.ofMinutes(1));
         assertThat(listDataKeys()).containsAll(keys);
         assertThat(cluster.controllers.get(cluster.quorum.getLeader().getName()).getHaltReason())
                 .contains("generation=1");
+        assertThat(cluster.brokers.values()).noneMatch(broker -> broker.node.isRunning());
     }
 
     @Test
     void concurrentClaimsGetDifferentGenerations() {
+        allowBrokersToStopForClaim();
         List<CompletableFuture<Integer>> claims = Stream.generate(() -> metadataBucket.claimGeneration(clusterId))
                 .limit(4)
                 .toList();
@@ -388,5 +391,12 @@ class BucketJobsTest {
     private void expireSegments(int segmentCount) {
         cluster.sendRequest(new AdvanceLogStart(
                 partitionId, getPartition().state().leaderEpoch(), (long) segmentCount * SEGMENT_RECORDS, -1));
+    }
+
+    private void allowBrokersToStopForClaim() {
+        cluster.brokers
+                .values()
+                .forEach(broker ->
+                        broker.node.allowFatalErrors(error -> error.getMessage().contains("has claimed generation=")));
     }
 }

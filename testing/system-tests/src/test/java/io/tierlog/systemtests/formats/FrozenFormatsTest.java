@@ -34,8 +34,10 @@ class FrozenFormatsTest {
 
     private static final List<String> ROOT_TYPE_NAMES = List.of(
             "controller.ControllerState$StoredState",
+            "controller.bucket.BucketMarker",
             "controller.raft.PeerMessage",
             "controller.raft.RaftDirectory$Identity",
+            "controller.standby.PromotionRecord",
             "coordinator.log.EntryCodec$Entry",
             "coordinator.participant.TransactionRequest",
             "metadata.AssignmentChanges",
