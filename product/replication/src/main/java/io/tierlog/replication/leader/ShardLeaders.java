@@ -17,6 +17,7 @@ import io.tierlog.replication.protocol.ClusterView;
 import io.tierlog.replication.protocol.FrameCompressor;
 import io.tierlog.replication.protocol.Pacing;
 import io.tierlog.replication.protocol.RangeReader;
+import io.tierlog.replication.protocol.SharedCompressions;
 import io.tierlog.replication.protocol.TickQueue;
 import io.tierlog.storage.DiskBudget;
 import io.tierlog.storage.LocalLog;
@@ -40,7 +41,7 @@ public final class ShardLeaders {
     private final FollowerWarmUp warmUp;
     private final StallMonitor stallMonitor;
     private final DiskBudget diskBudget;
-    private final @Nullable ZstdCodec crossRackCodec;
+    private final @Nullable SharedCompressions compressions;
     private final Function<PartitionId, @Nullable PartitionLeader> leaderLookup;
     private final LeaderRequests requests;
     private final EpochStartReporter epochStartReporter;
@@ -73,7 +74,7 @@ public final class ShardLeaders {
         this.warmUp = new FollowerWarmUp(pacing::isBusy);
         this.stallMonitor = new StallMonitor(loop, environment.metrics(), initialStallTimeout);
         this.diskBudget = diskBudget;
-        this.crossRackCodec = crossRackCodec;
+        this.compressions = crossRackCodec == null ? null : new SharedCompressions(crossRackCodec);
         this.leaderLookup = leaderLookup;
         this.requests = new LeaderRequests(loop, controller, environment.metrics());
         this.epochStartReporter = new EpochStartReporter(loop, cluster, controller);
@@ -131,6 +132,8 @@ public final class ShardLeaders {
                     brokers.stream().mapToInt(BrokerRegistration::shardCount).sum());
         }
         List.copyOf(streams).forEach(LeaderStream::onTick);
+        // A stream's keepalive flushes it alone.
+        clearCompressions();
         ticks.runTasks();
         requests.sendMemberChanges();
         progressReporter.onTick();
@@ -154,6 +157,13 @@ public final class ShardLeaders {
         for (LeaderStream stream : streams) {
             stream.flushMessages();
         }
+        clearCompressions();
+    }
+
+    private void clearCompressions() {
+        if (compressions != null) {
+            compressions.clearEntries();
+        }
     }
 
     private final class StreamOwner implements LeaderStream.Owner {
@@ -168,12 +178,12 @@ public final class ShardLeaders {
             BrokerRegistration leader = cluster.findBroker(cluster.getBrokerId());
             BrokerRegistration follower = cluster.findBroker(followerId);
             boolean crossRack = leader != null && follower != null && !Objects.equals(leader.rack(), follower.rack());
-            return crossRack && crossRackCodec != null ? new FrameCompressor(crossRackCodec) : null;
+            return crossRack && compressions != null ? new FrameCompressor(compressions) : null;
         }
 
         @Override
         public boolean sendsBlocks() {
-            return crossRackCodec != null;
+            return compressions != null;
         }
 
         /** Sends what the streams have pending, at the end of the loop iteration or when the pacing allows. */

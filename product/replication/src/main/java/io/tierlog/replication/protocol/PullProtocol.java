@@ -40,7 +40,11 @@ public final class PullProtocol {
     public static final byte PROBE = 16;
     /** Leader, ending the subscription of a broker that is no longer a replica: handle. */
     public static final byte END = 17;
-    /** Leader, alone in its frame: the messages of a frame as one zstd frame. Grants count the uncompressed bytes. */
+    /**
+     * Leader, alone in its frame: the messages of a frame in two sections, first without their batches and producer snapshots, and then
+     * those. A section has its size, its stored size, and the stored bytes, which are one zstd frame if the sizes differ. Grants count
+     * the uncompressed bytes.
+     */
     public static final byte COMPRESSED = 18;
     /**
      * Leader: handle, whether the first batch is new and starts a segment, start offset, a block of its segment file. The follower
@@ -86,22 +90,25 @@ public final class PullProtocol {
     /** Reads a message type, and checks that the frame holds the message's fixed-size fields. */
     public static byte readMessageType(ByteBuf frame) throws CorruptDataException {
         byte type = frame.readByte();
-        checkReadable(
-                frame,
-                switch (type) {
-                    case SYNC -> 0;
-                    case HELLO -> 38;
-                    case SUBSCRIBE -> 49;
-                    case UNSUBSCRIBE, END -> 4;
-                    case PROGRESS, PULL, TRUNCATE -> 16;
-                    case RESET -> 20;
-                    case EPOCH_MARKER, PROBE -> 8;
-                    case BATCHES -> 9;
-                    case BLOCK -> 13;
-                    case HIGH_WATERMARK -> 36;
-                    default -> throw createUnexpectedTypeException(type);
-                });
+        checkReadable(frame, getFixedBytes(type));
         return type;
+    }
+
+    /** Returns the size of the fields that every message of {@code type} has. */
+    static int getFixedBytes(byte type) throws CorruptDataException {
+        return switch (type) {
+            case SYNC -> 0;
+            case HELLO -> 38;
+            case SUBSCRIBE -> 49;
+            case UNSUBSCRIBE, END -> 4;
+            case PROGRESS, PULL, TRUNCATE -> 16;
+            case RESET -> 20;
+            case EPOCH_MARKER, PROBE -> 8;
+            case BATCHES -> 9;
+            case BLOCK -> 13;
+            case HIGH_WATERMARK -> 36;
+            default -> throw createUnexpectedTypeException(type);
+        };
     }
 
     /** Reads a size and returns that many bytes, without a copy. */
