@@ -7,6 +7,7 @@ import io.netty.buffer.Unpooled;
 import io.tierlog.common.LogPosition;
 import io.tierlog.common.PartitionId;
 import io.tierlog.common.format.Checksums;
+import io.tierlog.common.format.CompressionPolicy;
 import io.tierlog.common.format.CorruptDataException;
 import io.tierlog.common.format.Decoder;
 import io.tierlog.common.format.RecordBatches;
@@ -25,9 +26,10 @@ public record TailBlock(
     /** The verified batches of a block, on the heap. */
     public record Batches(long startOffset, LogPosition end, boolean startsSegment, ByteBuf content) {}
 
-    /** Compresses the readable {@code batches}, which have one epoch. */
+    /** Encodes the readable {@code batches}, which have one epoch, and compresses them if {@code policy} allows it. */
     public static TailBlock encodeBlock(
             BlockCodec codec,
+            CompressionPolicy policy,
             ByteBufAllocator allocator,
             PartitionId partitionId,
             int leaderEpoch,
@@ -36,7 +38,11 @@ public record TailBlock(
         long startOffset = RecordBatches.getBaseOffset(batches, batches.readerIndex());
         LogPosition end = new LogPosition(
                 RecordBatches.getLeaderEpoch(batches, batches.readerIndex()), RecordBatches.findEndOffset(batches));
-        ByteBuf compressed = codec.compressBlock(batches);
+        ByteBuf compressed = null;
+        if (policy.allowsAttempt(batches)) {
+            compressed = codec.compressBlock(batches);
+            policy.recordAttempt(batches.readableBytes(), compressed != null);
+        }
         ByteBuf stored = compressed == null ? batches.retain() : compressed;
         try {
             return wrapStoredBytes(

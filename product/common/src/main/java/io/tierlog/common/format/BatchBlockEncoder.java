@@ -1,17 +1,11 @@
 package io.tierlog.common.format;
 
 import io.netty.buffer.ByteBuf;
-import io.tierlog.common.AttemptBackoff;
 
 /** Encodes the blocks of one segment, and compresses them while they shrink. Not thread-safe. */
 public final class BatchBlockEncoder {
-    private static final int MAX_SKIPPED_BLOCKS = 32;
-
-    /** Smaller batches still shrink when they are compressed together, whatever their own codec is. */
-    private static final int MIN_PRECOMPRESSED_BATCH_BYTES = 4096;
-
     private final ZstdCodec codec;
-    private final AttemptBackoff backoff = new AttemptBackoff(1, MAX_SKIPPED_BLOCKS);
+    private final CompressionPolicy policy = new CompressionPolicy();
 
     public BatchBlockEncoder(ZstdCodec codec) {
         this.codec = codec;
@@ -19,10 +13,10 @@ public final class BatchBlockEncoder {
 
     /** Returns the readable batches as a block, which may share their memory. */
     public BatchBlock encodeBlock(ByteBuf batches, long startChecksum) {
-        boolean attemptsCompression = !backoff.skipAttempt() && !isPrecompressed(batches);
+        boolean attemptsCompression = policy.allowsAttempt(batches);
         BatchBlock block = encodeBlock(batches, startChecksum, attemptsCompression);
         if (attemptsCompression) {
-            backoff.recordAttempt(block.isCompressed());
+            policy.recordAttempt(block.sizeBytes(), block.isCompressed());
         }
         return block;
     }
@@ -44,19 +38,6 @@ public final class BatchBlockEncoder {
             compressed.release();
         }
         return totals.createBlock(batches.readableBytes(), batches.retainedSlice());
-    }
-
-    private static boolean isPrecompressed(ByteBuf batches) {
-        int precompressedBytes = 0;
-        for (int index = batches.readerIndex();
-                index < batches.writerIndex();
-                index += RecordBatches.getSizeBytes(batches, index)) {
-            int sizeBytes = RecordBatches.getSizeBytes(batches, index);
-            if (RecordBatches.getCodecId(batches, index) != 0 && sizeBytes >= MIN_PRECOMPRESSED_BATCH_BYTES) {
-                precompressedBytes += sizeBytes;
-            }
-        }
-        return precompressedBytes > batches.readableBytes() / 4 * 3;
     }
 
     /**

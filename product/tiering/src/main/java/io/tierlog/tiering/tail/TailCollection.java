@@ -253,6 +253,7 @@ final class TailCollection {
                     cursor,
                     TailBlock.encodeBlock(
                             resources.codec(),
+                            cursor.getCompressionPolicy(),
                             resources.allocator(),
                             cursor.getLog().getPartitionId(),
                             cursor.getLeaderEpoch(),

@@ -1,6 +1,7 @@
 package io.tierlog.tiering.tail;
 
 import io.tierlog.common.LogPosition;
+import io.tierlog.common.format.CompressionPolicy;
 import io.tierlog.metadata.RemoteLog;
 import io.tierlog.storage.LocalLog;
 import io.tierlog.storage.LocalSegment;
@@ -28,6 +29,7 @@ public final class TailCursor {
     private final LongConsumer segmentCloser;
 
     private final ArrayDeque<CommitMark> marks = new ArrayDeque<>(0);
+    private final CompressionPolicy compressionPolicy = new CompressionPolicy();
     private Runnable listener = () -> {};
     private RemoteLog remoteLog;
     private boolean remoteAckEnabled;
@@ -172,6 +174,10 @@ public final class TailCursor {
 
     int getLeaderEpoch() {
         return leaderEpoch;
+    }
+
+    CompressionPolicy getCompressionPolicy() {
+        return compressionPolicy;
     }
 
     long getCollectedEndOffset() {
