@@ -4,6 +4,7 @@ import static io.tierlog.systemtests.standby.ReplicaReaderFixture.READER;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.tierlog.cli.cluster.NodeName;
 import io.tierlog.systemtests.harness.BucketReplicator;
 import io.tierlog.systemtests.harness.Conditions;
 import io.tierlog.systemtests.harness.TestClients;
@@ -20,7 +21,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
-import java.util.stream.IntStream;
+import java.util.function.Predicate;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.RecordsToDelete;
@@ -34,28 +35,30 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 
 /**
  * Consumers follow a reader while its replica gets objects and deletions late and in random order. They must return exactly the
- * acknowledged records, except those that DeleteRecords has removed, and {@code standby status} must not understate the loss. The properties {@code standby.*} select a longer run.
+ * acknowledged records, except those that DeleteRecords or compaction may remove, and {@code standby status} must not understate the loss. The properties {@code standby.*} select a longer run.
  */
 class BucketReaderLoadTest {
     private static final long SEED = Long.getLong("standby.seed", 1);
     private static final Duration MAX_DELAY = Duration.ofSeconds(Long.getLong("standby.delay.seconds", 4));
     private static final Duration LOAD_DURATION = Duration.ofSeconds(Long.getLong("standby.load.seconds", 20));
-    private static final List<TopicPartition> PARTITIONS = IntStream.range(0, 4)
-            .mapToObj(index -> new TopicPartition("events", index))
-            .toList();
+    private static final int NODE_COUNT = Integer.getInteger("standby.nodes", 1);
 
     /** Only this partition loses records to DeleteRecords. */
-    private static final TopicPartition EXPIRING_PARTITION = PARTITIONS.getFirst();
+    private static final TopicPartition EXPIRING_PARTITION = new TopicPartition("events", 0);
 
-    private record Write(String value, boolean committed, long acknowledgedTimeMs) {}
+    private static final TopicPartition COMPACTED_PARTITION = new TopicPartition("state", 0);
+    private static final List<TopicPartition> PARTITIONS = List.of(
+            EXPIRING_PARTITION, new TopicPartition("events", 1), new TopicPartition("events", 2), COMPACTED_PARTITION);
+
+    private record Write(String key, String value, boolean committed, long acknowledgedTimeMs) {}
 
     /** The consumer got {@code value} at {@code offset}; or, if that is null, was told that the log starts there. */
     private record Read(TopicPartition partition, long offset, String value) {}
 
     @RegisterExtension
     final TestCluster cluster = new TestCluster()
-            .setControllerCount(1)
-            .setBrokerCount(1)
+            .setControllerCount(NODE_COUNT)
+            .setBrokerCount(NODE_COUNT)
             .setReaderCount(1)
             .setNodeSetting("deletion.delay.ms", "0");
 
@@ -66,8 +69,9 @@ class BucketReaderLoadTest {
     @Test
     void returnsEveryRetainedRecordOnce() throws Exception {
         TestClients clients = cluster.start();
-        clients.createTopic(
-                new NewTopic("events", PARTITIONS.size(), (short) 1).configs(Map.of("segment.bytes", "65536")));
+        clients.createTopic(new NewTopic("events", 3, (short) NODE_COUNT).configs(Map.of("segment.bytes", "65536")));
+        clients.createTopic(new NewTopic("state", 1, (short) NODE_COUNT)
+                .configs(Map.of("segment.bytes", "65536", "cleanup.policy", "compact")));
         ReplicaReaderFixture replica = ReplicaReaderFixture.start(cluster, MAX_DELAY, SEED);
         TestClients readerClients = cluster.createReaderClients();
         ExecutorService executor = Executors.newCachedThreadPool();
@@ -86,13 +90,17 @@ class BucketReaderLoadTest {
             return results;
         });
 
+        Future<?> faults = executor.submit(this::restartRandomNodes);
+
         writeTransactions(clients);
+        faults.get();
         for (TopicPartition partition : PARTITIONS) {
             finalOffsets.put(partition, writes.get(partition).lastKey() + 1);
         }
         Conditions.waitUntil("the consumers have reached the end", Conditions.TIMEOUT.plus(MAX_DELAY), () -> {
             // The last markers are written after the producer's commit has returned.
             clients.flushTopic("events");
+            clients.flushTopic("state");
             // Uploads alone are copied to the bucket's metadata only every 60 s.
             clients.createTopic(new NewTopic("marker-" + System.nanoTime(), 1, (short) 1));
             Thread.sleep(1000);
@@ -107,10 +115,34 @@ class BucketReaderLoadTest {
                 "a deletion has arrived",
                 () -> replica.replicator().listDeliveredChanges().stream().anyMatch(BucketReplicator.Change::deletion));
         System.out.printf(
-                "readCount=%d, changeCount=%d, repeatedReadCount=%.0f%n",
+                "readCount=%d, changeCount=%d, compactedObjectCount=%d, pageCount=%d, repeatedReadCount=%.0f%n",
                 uncommittedReads.get().size() + committedReads.get().size(),
                 replica.replicator().listDeliveredChanges().size(),
+                countDeliveredObjects(replica, ".compacted"),
+                countDeliveredObjects(replica, ".page"),
                 replica.getMetric("tiering_retried_failures_total"));
+    }
+
+    private static long countDeliveredObjects(ReplicaReaderFixture replica, String suffix) {
+        return replica.replicator().listDeliveredChanges().stream()
+                .filter(change -> !change.deletion() && change.key().endsWith(suffix))
+                .count();
+    }
+
+    /** A cluster of several nodes loses a controller and a broker every 20 s. */
+    private Void restartRandomNodes() throws Exception {
+        Random random = new Random(SEED);
+        long deadlineNanos = System.nanoTime() + LOAD_DURATION.minusSeconds(30).toNanos();
+        while (NODE_COUNT > 1 && System.nanoTime() - deadlineNanos < 0) {
+            Thread.sleep(20_000);
+            NodeName[] nodes = {
+                NodeName.nameController(1 + random.nextInt(NODE_COUNT)),
+                NodeName.nameBroker(1 + random.nextInt(NODE_COUNT))
+            };
+            cluster.killNodes(nodes);
+            cluster.startNodes(nodes);
+        }
+        return null;
     }
 
     private void writeTransactions(TestClients clients) throws Exception {
@@ -120,12 +152,13 @@ class BucketReaderLoadTest {
             producer.initTransactions();
             for (int index = 0; System.nanoTime() - deadlineNanos < 0; index++) {
                 producer.beginTransaction();
-                Map<String, Future<RecordMetadata>> sends = new HashMap<>();
+                Map<ProducerRecord<String, String>, Future<RecordMetadata>> sends = new HashMap<>();
                 for (int position = 0; position < 100; position++) {
                     String value = index + "-" + position + "-" + "x".repeat(random.nextInt(1000));
-                    sends.put(
-                            value,
-                            producer.send(new ProducerRecord<>("events", position % PARTITIONS.size(), null, value)));
+                    TopicPartition partition = PARTITIONS.get(position % PARTITIONS.size());
+                    var record = new ProducerRecord<>(
+                            partition.topic(), partition.partition(), "key-" + random.nextInt(2000), value);
+                    sends.put(record, producer.send(record));
                 }
                 producer.flush();
                 long acknowledgedTimeMs = System.currentTimeMillis();
@@ -137,8 +170,11 @@ class BucketReaderLoadTest {
                 }
                 for (var send : sends.entrySet()) {
                     RecordMetadata result = send.getValue().get();
-                    writes.computeIfAbsent(PARTITIONS.get(result.partition()), _ -> new TreeMap<>())
-                            .put(result.offset(), new Write(send.getKey(), committed, acknowledgedTimeMs));
+                    writes.computeIfAbsent(new TopicPartition(result.topic(), result.partition()), _ -> new TreeMap<>())
+                            .put(
+                                    result.offset(),
+                                    new Write(
+                                            send.getKey().key(), send.getKey().value(), committed, acknowledgedTimeMs));
                 }
                 if (index % 20 == 1) {
                     deletedEndOffset = writes.get(EXPIRING_PARTITION).lastKey() / 2;
@@ -162,7 +198,10 @@ class BucketReaderLoadTest {
                             consumer.position(partition) < finalOffsets.getOrDefault(partition, Long.MAX_VALUE))) {
                 try {
                     for (ConsumerRecord<String, String> record : consumer.poll(Duration.ofMillis(200))) {
-                        reads.add(new Read(PARTITIONS.get(record.partition()), record.offset(), record.value()));
+                        reads.add(new Read(
+                                new TopicPartition(record.topic(), record.partition()),
+                                record.offset(),
+                                record.value()));
                     }
                 } catch (OffsetOutOfRangeException e) {
                     assertThat(e.partitions()).containsOnly(EXPIRING_PARTITION);
@@ -200,6 +239,11 @@ class BucketReaderLoadTest {
         for (TopicPartition partition : PARTITIONS) {
             NavigableMap<Long, Write> expected = new TreeMap<>(writes.get(partition));
             expected.values().removeIf(write -> readCommitted && !write.committed());
+            Map<String, Long> lastOffsets = new HashMap<>();
+            expected.forEach((offset, write) ->
+                    lastOffsets.compute(write.key(), (_, last) -> write.committed() ? offset : last));
+            Predicate<Map.Entry<Long, Write>> isCompactable = entry -> partition.equals(COMPACTED_PARTITION)
+                    && !entry.getKey().equals(lastOffsets.get(entry.getValue().key()));
             for (Read read : reads) {
                 if (!read.partition().equals(partition)) {
                     continue;
@@ -208,12 +252,14 @@ class BucketReaderLoadTest {
                     assertThat(read.offset()).isLessThanOrEqualTo(deletedEndOffset);
                     expected.headMap(read.offset()).clear();
                 } else {
+                    expected.headMap(read.offset()).entrySet().removeIf(isCompactable);
                     Map.Entry<Long, Write> next = expected.pollFirstEntry();
                     assertThat(read)
                             .isEqualTo(new Read(
                                     partition, next.getKey(), next.getValue().value()));
                 }
             }
+            expected.entrySet().removeIf(isCompactable);
             assertThat(expected).as("the unread records of %s", partition).isEmpty();
         }
     }
