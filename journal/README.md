@@ -50,6 +50,7 @@ Each file records one design decision or measurement: the problem, every option 
 - [catalog](catalog.md): Manifest pages hold the old entries, so no process has the whole catalog.
 - [cold-reads](cold-reads.md): Read-ahead by offsets, with one memory budget and one fair queue.
 - [readers](readers.md): Nodes without replicas serve history from the bucket.
+- [bucket-readers](bucket-readers.md): A reader without the cluster, and the heartbeat that shows the lag of a bucket's replica.
 - [compaction](compaction.md): The leader compacts in the bucket, and never rewrites the replicated log.
 - [scrubber](scrubber.md): Each new object is verified once, and the rest in a slow pass.
 - [s3-client](s3-client.md): The synchronous SDK client, with a thread for each call.

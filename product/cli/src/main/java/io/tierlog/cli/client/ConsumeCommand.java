@@ -111,6 +111,10 @@ public final class ConsumeCommand extends ClientCommand {
             List<TopicPartition> partitions = selection.listPartitions(admin);
             consumer.assign(partitions);
             OffsetLookup lookup = new OffsetLookup(admin, createOperatorClient());
+            if (group != null && lookup.isBucketReader()) {
+                throw new CommandException(
+                        "A reader with metadata.source=bucket has no consumer groups; use --from instead of --group");
+            }
             OffsetLookup.ReadableEnds readableEnds = lookup.listReadableEnds(partitions, this::printMessage);
             Map<TopicPartition, Long> endOffsets = new LinkedHashMap<>(readableEnds.offsets());
             if (!follow && lookup.isReader()) {

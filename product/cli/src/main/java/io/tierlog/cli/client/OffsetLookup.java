@@ -50,6 +50,7 @@ final class OffsetLookup {
     private final Admin admin;
     private final OperatorClient client;
     private final boolean isReader;
+    private final boolean isBucketReader;
 
     OffsetLookup(Admin admin, OperatorClient client) throws IOException {
         this.admin = admin;
@@ -59,6 +60,8 @@ final class OffsetLookup {
                 Endpoint.parse(client.findResponsiveServer()),
                 new ApiVersionsRequest.Builder().build(API_VERSIONS_VERSION));
         this.isReader = versions.apiVersion(ApiKeys.END_TXN.id) == null;
+        // Only a reader without controllers has ACLs of its own.
+        this.isBucketReader = isReader && versions.apiVersion(ApiKeys.CREATE_ACLS.id) != null;
     }
 
     /**
@@ -105,6 +108,11 @@ final class OffsetLookup {
     /** Returns whether the bootstrap server is a reader. */
     boolean isReader() {
         return isReader;
+    }
+
+    /** Returns whether the bootstrap server has {@code metadata.source=bucket}. */
+    boolean isBucketReader() {
+        return isBucketReader;
     }
 
     private static List<TopicPartition> listMissing(

@@ -161,6 +161,19 @@ class BucketReaderTest {
     }
 
     @Test
+    void namesTheCauseIfConsumeHasAGroup() throws Exception {
+        waitForOffset(createPartition("grouped"), OffsetSpec.latest(), 0);
+        assertThat(Programs.runTierlog(
+                                "consume",
+                                "--topic=grouped",
+                                "--group=audit",
+                                "--bootstrap-server=" + CLUSTER.getLayout().getReaderServers())
+                        .requireExitCode(1)
+                        .stderr())
+                .contains("has no consumer groups");
+    }
+
+    @Test
     void refusesWrites() throws Exception {
         TopicPartition partition = createPartition("written");
         waitForOffset(partition, OffsetSpec.latest(), 0);
