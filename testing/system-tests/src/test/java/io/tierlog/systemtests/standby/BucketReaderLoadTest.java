@@ -41,6 +41,7 @@ class BucketReaderLoadTest {
     private static final long SEED = Long.getLong("standby.seed", 1);
     private static final Duration MAX_DELAY = Duration.ofSeconds(Long.getLong("standby.delay.seconds", 4));
     private static final Duration LOAD_DURATION = Duration.ofSeconds(Long.getLong("standby.load.seconds", 20));
+    private static final Duration SEGMENT_PAUSE = Duration.ofSeconds(10);
     private static final int NODE_COUNT = Integer.getInteger("standby.nodes", 1);
 
     /** Only this partition loses records to DeleteRecords. */
@@ -79,7 +80,11 @@ class BucketReaderLoadTest {
         Future<List<Read>> uncommittedReads = executor.submit(() -> followTopic(readerClients, "read_uncommitted"));
         Future<List<Read>> committedReads = executor.submit(() -> followTopic(readerClients, "read_committed"));
         Future<List<JsonNode>> statuses = executor.submit(() -> {
-            Thread.sleep(LOAD_DURATION.dividedBy(2));
+            // With a short delay, segments would nearly always arrive before their metadata.
+            Thread.sleep(LOAD_DURATION.dividedBy(2).minus(SEGMENT_PAUSE));
+            replica.replicator().withholdChanges(change -> change.key().startsWith("data/"));
+            Thread.sleep(SEGMENT_PAUSE);
+            replica.replicator().resumeDelivery();
             cluster.killNodes(READER);
             cluster.launchNodes(READER);
             List<JsonNode> results = new ArrayList<>();
