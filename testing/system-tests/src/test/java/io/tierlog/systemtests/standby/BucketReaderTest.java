@@ -63,17 +63,23 @@ class BucketReaderTest {
         replica.replicator().withholdChanges(change -> change.key().contains("_0_0000000000000000001_"));
         writeSegment(partition, "second");
         writeSegment(partition, "third");
+        TopicPartition otherPartition = createPartition("other");
+        writeSegment(otherPartition, "other");
         waitForOffset(partition, OffsetSpec.latest(), 3);
+        waitForOffset(otherPartition, OffsetSpec.latest(), 1);
 
         try (var consumer = createConsumer(partition, 0)) {
             List<String> values = new ArrayList<>();
             pollThroughFailedReads(consumer, values, 1);
-            assertThat(values).containsExactly("first");
+            consumer.assign(List.of(partition, otherPartition));
+            consumer.seek(otherPartition, 0);
+            Conditions.waitUntil("the other partition is served", () -> pollValues(consumer, values) >= 2);
+            assertThat(values).containsExactly("first", "other");
             Conditions.waitUntil("the object is reported", () -> replica.getMetric("standby_missing_objects") == 1);
 
             replica.replicator().resumeDelivery();
-            Conditions.waitUntil("the object has arrived", () -> pollValues(consumer, values) >= 3);
-            assertThat(values).containsExactly("first", "second", "third");
+            Conditions.waitUntil("the object has arrived", () -> pollValues(consumer, values) >= 4);
+            assertThat(values).containsExactly("first", "other", "second", "third");
         }
         Conditions.waitUntil("no object is missing", () -> replica.getMetric("standby_missing_objects") == 0);
     }
