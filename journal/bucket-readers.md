@@ -39,8 +39,9 @@ Six shared CPUs. No run had a wrong, skipped or repeated record, a write, or a l
 | 1 | 120,717 | 13,360 | 1,427 | 22 to 49 s |
 | 2 | 113,260 | 12,467 | 1,238 | 25 to 83 s |
 | 3 | 147,699 | 17,335 | 1,283 | 23 to 44 s |
+| 4 | 110,258 | 12,060 | 1,109 | 24 to 63 s |
 
-The 83 s were not investigated; an overtaken trim would explain them. With 3,002 partitions of two segments each on MinIO, the command took 3.4 s in one run, and an idle reader 3% of a CPU.
+These runs precede the test's pause of the segments. The 63 and 83 s were not investigated; an overtaken trim would explain them. With 3,002 partitions of two segments each on MinIO, the command took 3.4 s in one run, and an idle reader 3% of a CPU.
 
 **Planted faults.** A reader that skips a missing object fails that test. A lag that ignores the heartbeat's conditions fails `StandbyStatusTest`, but not the short load test. The first planted fault, `OFFSET_OUT_OF_RANGE` from the cold read, failed no load test and never reached a consumer.
 
