@@ -6,6 +6,8 @@ import io.tierlog.common.format.RecordBatches;
 import io.tierlog.common.transaction.ProducerIds;
 import io.tierlog.common.transaction.TransactionMarkers;
 import io.tierlog.metadata.PartitionState;
+import io.tierlog.storage.batch.SnappyFrame;
+import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -13,6 +15,7 @@ import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.errors.CorruptRecordException;
 import org.apache.kafka.common.record.TimestampType;
+import org.apache.kafka.common.record.internal.CompressionType;
 import org.apache.kafka.common.record.internal.ControlRecordType;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.MemoryRecordsBuilder;
@@ -32,22 +35,27 @@ final class BatchConverter {
     private static final int MAX_RECORD_BYTES = 64 << 20;
 
     private final List<ByteBuf> buffers = new ArrayList<>();
-    private long endOffset;
-    private int remainingBytes;
+    private final ByteBuf source;
 
-    private BatchConverter(long startOffset, int sizeBytes) {
+    /** The end of the last buffer in {@link #source}, or -1 unless that buffer is a slice of it. */
+    private int sliceEndIndex = -1;
+
+    private long endOffset;
+
+    private BatchConverter(long startOffset, ByteBuf source) {
         this.endOffset = startOffset;
-        this.remainingBytes = sizeBytes;
+        this.source = source;
     }
 
     /**
-     * Returns unpooled buffers of consecutive batches from {@code startOffset} on.
+     * Returns unpooled buffers of consecutive batches from {@code startOffset} on. They share the bytes of {@code records}, which change.
      *
      * @throws RuntimeException if a batch is invalid or too large
      */
     static List<ByteBuf> convertBatches(MemoryRecords records, long startOffset, long highWatermark) {
-        BatchConverter converter = new BatchConverter(startOffset, records.sizeInBytes());
-        ByteBuf bytes = Unpooled.wrappedBuffer(records.buffer());
+        // The slices need no release, and each may get one.
+        ByteBuf bytes = Unpooled.unreleasableBuffer(Unpooled.wrappedBuffer(records.buffer()));
+        BatchConverter converter = new BatchConverter(startOffset, bytes);
         for (RecordBatch batch : records.batches()) {
             batch.ensureValid();
             // No checksum covers a base offset, and a wrong one would become a gap.
@@ -64,8 +72,18 @@ final class BatchConverter {
         return converter.buffers;
     }
 
-    /** The plain iterator of {@code batch} would allocate whatever a compressed batch declares as a size or a count. */
+    /** The plain iterator of {@code batch}, and Snappy, would allocate whatever a compressed batch declares as a size or a count. */
     static CloseableIterator<Record> openRecords(RecordBatch batch) {
+        if (batch.compressionType() == CompressionType.SNAPPY && batch.magic() == RecordBatch.MAGIC_VALUE_V2) {
+            ByteBuffer bytes = ByteBuffer.allocate(batch.sizeInBytes());
+            batch.writeTo(bytes);
+            try {
+                SnappyFrame.checkFrame(
+                        Unpooled.wrappedBuffer(bytes.flip()).skipBytes(RecordBatches.HEADER_BYTES), MAX_RECORD_BYTES);
+            } catch (IOException | IndexOutOfBoundsException e) {
+                throw new CorruptRecordException("The source has an invalid batch at offset=" + batch.baseOffset(), e);
+            }
+        }
         return batch.streamingIterator(BufferSupplier.NO_CACHING, MAX_RECORD_BYTES);
     }
 
@@ -76,7 +94,7 @@ final class BatchConverter {
         if (batch.magic() < RecordBatch.MAGIC_VALUE_V2 || (batch.baseOffset() < endOffset && !batch.isControlBatch())) {
             rebuildBatch(batch);
         } else if (RecordBatches.getRecordCount(bytes, 0) > 0) {
-            copyBatch(batch, bytes);
+            copyBatch(batch, bytes, source.readerIndex() - bytes.readableBytes());
         }
         // Compaction also leaves empty batches, which must neither begin nor end a transaction.
         addEmptyBatches(batch.nextOffset());
@@ -111,11 +129,12 @@ final class BatchConverter {
             }
         }
         if (builder != null) {
-            copyBatch(batch, Unpooled.wrappedBuffer(builder.build().buffer()));
+            copyBatch(batch, Unpooled.wrappedBuffer(builder.build().buffer()), -1);
         }
     }
 
-    private void copyBatch(RecordBatch batch, ByteBuf bytes) {
+    /** {@code sourceIndex} is where {@link #source} has {@code bytes}, or -1. */
+    private void copyBatch(RecordBatch batch, ByteBuf bytes, int sourceIndex) {
         if (bytes.readableBytes() > RecordBatches.MAX_BATCH_BYTES) {
             throw new KafkaException("The batch at offset=%d has sizeBytes=%d, above the limit of %d"
                     .formatted(batch.baseOffset(), bytes.readableBytes(), RecordBatches.MAX_BATCH_BYTES));
@@ -135,23 +154,35 @@ final class BatchConverter {
         RecordBatches.setProducer(
                 bytes, 0, ProducerIds.markImported(batch.producerId()), Math.max(0, batch.producerEpoch()), sequence);
         RecordBatches.updateLengthAndCrc(bytes);
-        writeBatch(bytes);
+        writeBatch(bytes, sourceIndex);
     }
 
     private void addEmptyBatches(long targetOffset) {
         while (endOffset < targetOffset) {
-            writeBatch(RecordBatches.createEmptyBatch(
-                    endOffset, (int) Math.min(targetOffset - endOffset, Integer.MAX_VALUE)));
+            writeBatch(
+                    RecordBatches.createEmptyBatch(
+                            endOffset, (int) Math.min(targetOffset - endOffset, Integer.MAX_VALUE)),
+                    -1);
         }
     }
 
-    private void writeBatch(ByteBuf batch) {
+    /** A buffer is a slice of the fetched bytes until it needs a batch that does not follow it there. */
+    private void writeBatch(ByteBuf batch, int sourceIndex) {
         int sizeBytes = batch.readableBytes();
-        if (buffers.isEmpty() || buffers.getLast().readableBytes() + sizeBytes > BUFFER_BYTES) {
-            buffers.add(Unpooled.buffer(Math.max(sizeBytes, Math.min(remainingBytes, BUFFER_BYTES))));
-        }
-        remainingBytes -= sizeBytes;
         endOffset = RecordBatches.getEndOffset(batch, 0);
+        boolean fitsLastBuffer = !buffers.isEmpty() && buffers.getLast().readableBytes() + sizeBytes <= BUFFER_BYTES;
+        if (sourceIndex >= 0 && (!fitsLastBuffer || sourceIndex == sliceEndIndex)) {
+            int startIndex = fitsLastBuffer ? sourceIndex - buffers.removeLast().readableBytes() : sourceIndex;
+            sliceEndIndex = sourceIndex + sizeBytes;
+            buffers.add(source.slice(startIndex, sliceEndIndex - startIndex));
+            return;
+        }
+        if (!fitsLastBuffer || sliceEndIndex >= 0) {
+            ByteBuf prefix = fitsLastBuffer ? buffers.removeLast() : Unpooled.EMPTY_BUFFER;
+            int capacity = Math.min(prefix.readableBytes() + sizeBytes + source.readableBytes(), BUFFER_BYTES);
+            buffers.add(Unpooled.buffer(capacity).writeBytes(prefix));
+        }
+        sliceEndIndex = -1;
         buffers.getLast().writeBytes(batch);
     }
 }

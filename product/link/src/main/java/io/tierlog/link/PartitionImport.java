@@ -12,6 +12,7 @@ import io.tierlog.metadata.Topic;
 import io.tierlog.metadata.rpc.ControllerRequest;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -212,9 +213,11 @@ final class PartitionImport {
             }
             phase = Phase.COPYING;
         }
-        BatchConverter.convertBatches(records, endOffset, sourceEndOffset).forEach(this::appendBatches);
+        List<ByteBuf> buffers = BatchConverter.convertBatches(records, endOffset, sourceEndOffset);
+        // An append may change the bytes of the records.
         lastSourceEpoch =
                 records.lastBatch().map(RecordBatch::partitionLeaderEpoch).filter(epoch -> epoch >= 0);
+        buffers.forEach(this::appendBatches);
     }
 
     private static OptionalLong hashRecord(RecordBatch batch, long offset) {

@@ -106,6 +106,37 @@ class BatchConverterTest {
     }
 
     @Test
+    void refusesACompressedBatchBeforeAllocatingItsDeclaredSize() {
+        MemoryRecords records =
+                createBatch(RecordBatch.MAGIC_VALUE_V2, Compression.snappy().build(), 0, 1);
+        ByteBuf batch = Unpooled.wrappedBuffer(records.buffer());
+        // Without the magic of a stream, the payload is one block that starts with its size as a varint.
+        batch.setBytes(RecordBatches.HEADER_BYTES, new byte[] {-1, -1, -1, -1, 7});
+        RecordBatches.updateLengthAndCrc(batch);
+        assertThatThrownBy(() -> BatchConverter.convertBatches(records, 1, 2))
+                .isInstanceOf(CorruptRecordException.class);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 7, 5000, 20_000})
+    void copiesOnlyTheBuffersThatHaveAGap(int gapInterval) throws Exception {
+        ByteBuffer fetched = ByteBuffer.allocate(1 << 20);
+        for (int index = 0; index < 10_000; index++) {
+            fetched.put(createBatch(RecordBatch.MAGIC_VALUE_V2, Compression.NONE, index + index / gapInterval)
+                    .buffer());
+        }
+        MemoryRecords records = MemoryRecords.readableRecords(fetched.flip());
+        List<String> expectedRecords = formatRecords(records);
+
+        List<ByteBuf> buffers = BatchConverter.convertBatches(records, 0, Long.MAX_VALUE);
+        assertThat(buffers)
+                .hasSizeLessThanOrEqualTo(6)
+                .filteredOn(buffer -> buffer.array().length != fetched.capacity())
+                .hasSize(Math.min(buffers.size(), 9999 / gapInterval));
+        assertThat(formatRecords(convertBatches(records, 0))).isEqualTo(expectedRecords);
+    }
+
+    @Test
     void refusesACorruptBatch() {
         MemoryRecords records = createBatch(RecordBatch.MAGIC_VALUE_V2, Compression.NONE, 0);
         records.buffer().put(records.sizeInBytes() - 2, (byte) 1);

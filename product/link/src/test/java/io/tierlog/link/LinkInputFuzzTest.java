@@ -41,7 +41,10 @@ class LinkInputFuzzTest {
         List<byte[]> batches = new ArrayList<>();
         SimpleRecord record = new SimpleRecord(1000, Utils.utf8("key"), Utils.utf8("value"));
         for (Compression compression : List.of(
-                Compression.NONE, Compression.gzip().build(), Compression.lz4().build())) {
+                Compression.NONE,
+                Compression.gzip().build(),
+                Compression.lz4().build(),
+                Compression.snappy().build())) {
             batches.add(Utils.toArray(MemoryRecords.withTransactionalRecords(
                             BASE_OFFSET, compression, 5, (short) 1, 0, 3, record, record, record)
                     .buffer()));
@@ -92,6 +95,10 @@ class LinkInputFuzzTest {
             buffers = BatchConverter.convertBatches(
                     MemoryRecords.readableRecords(ByteBuffer.wrap(mutated)), startOffset, highWatermark);
         } catch (RuntimeException refusal) {
+            // Kafka's codecs catch this error, which ends a broker.
+            assertThat(refusal.getCause() instanceof OutOfMemoryError)
+                    .as("%s", refusal)
+                    .isFalse();
             throw new IOException(refusal);
         }
         ByteBuf converted = Unpooled.copiedBuffer(buffers.toArray(ByteBuf[]::new));

@@ -5,7 +5,7 @@ import io.tierlog.common.format.CorruptDataException;
 import java.io.IOException;
 
 /** Checks that records are one raw Snappy block, or one xerial header of version 1 with its blocks. */
-final class SnappyFrame {
+public final class SnappyFrame {
     private static final long XERIAL_MAGIC = 0x82534E4150505900L;
 
     /** The version and the compatible version. kafka-python takes any other value for the start of a raw block. */
@@ -19,7 +19,7 @@ final class SnappyFrame {
     private SnappyFrame() {}
 
     /** The Snappy library allocates whatever length a block declares, so each length is also bounded here. */
-    static void checkFrame(ByteBuf frame, long maxRecordBytes) throws IOException {
+    public static void checkFrame(ByteBuf frame, long maxRecordBytes) throws IOException {
         if (frame.readableBytes() < Long.BYTES || frame.getLong(frame.readerIndex()) != XERIAL_MAGIC) {
             checkBlock(frame, frame.readableBytes(), maxRecordBytes);
             return;
