@@ -30,6 +30,19 @@ public record TailSection(
         return reader.readRange(key, position, storedBytes, response -> decodeBlocks(response, codec));
     }
 
+    /** Splits {@code sections}, which are in the order of one object, into runs that span at most {@code maxRangeBytes} or have one section. */
+    public static List<List<TailSection>> groupRanges(List<TailSection> sections, int maxRangeBytes) {
+        List<List<TailSection>> ranges = new ArrayList<>();
+        for (TailSection section : sections) {
+            if (ranges.isEmpty()
+                    || section.position + section.storedBytes - ranges.getLast().getFirst().position > maxRangeBytes) {
+                ranges.add(new ArrayList<>());
+            }
+            ranges.getLast().add(section);
+        }
+        return ranges;
+    }
+
     /** Returns whether the readable bytes of {@code stored} have this section's checksum. */
     public boolean matchesChecksum(ByteBuf stored) {
         return Checksums.computeCrc32c(stored.nioBuffer()) == checksum;

@@ -28,6 +28,7 @@ import java.util.Queue;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.kafka.common.protocol.Errors;
@@ -150,10 +151,14 @@ final class Verification {
                     .forEach(gap ->
                             gaps.add(new GapEntry(topic, task.partitionIndex(), gap.startOffset(), gap.endOffset())));
         }
+        reportProgress(() -> "Read %d segments (%s) so far, with %d damaged ranges"
+                .formatted(segmentCount, Units.formatBytes(sizeBytes), damage.size()));
+    }
+
+    private synchronized void reportProgress(Supplier<String> message) {
         if (System.nanoTime() - lastProgressNanos > PROGRESS_INTERVAL.toNanos()) {
             lastProgressNanos = System.nanoTime();
-            messageSink.accept("Read %d segments (%s) so far, with %d damaged ranges"
-                    .formatted(segmentCount, Units.formatBytes(sizeBytes), damage.size()));
+            messageSink.accept(message.get());
         }
     }
 
@@ -209,10 +214,12 @@ final class Verification {
             }
         }
         Queue<TailReport.Damage> tailDamage = new ConcurrentLinkedQueue<>();
-        runTasks(
-                requests,
-                (brokerIndex, request) ->
-                        tailDamage.addAll(sendRequest(brokerIndex, request).damage()));
+        int stepCount = requests.size();
+        runTasks(requests, (brokerIndex, request) -> {
+            tailDamage.addAll(sendRequest(brokerIndex, request).damage());
+            reportProgress(() ->
+                    "Read %d%% of the tail objects so far".formatted(100L * (stepCount - requests.size()) / stepCount));
+        });
         return tailDamage.stream()
                 .sorted(Comparator.comparing(TailReport.Damage::key))
                 .toList();

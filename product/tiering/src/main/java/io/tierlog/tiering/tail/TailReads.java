@@ -73,15 +73,11 @@ record TailReads(EventLoop loop, ObjectStore store, ObjectReader reader, RetryPo
         }
         Set<TailSection> intactSections =
                 read.intact().stream().map(StoredSection::section).collect(Collectors.toSet());
-        List<List<TailSection>> ranges = new ArrayList<>();
-        for (TailSection section : read.sections()) {
-            if (!intactSections.contains(section)) {
-                if (ranges.isEmpty() || measureRange(ranges.getLast().getFirst(), section) > rangeBytes) {
-                    ranges.add(new ArrayList<>());
-                }
-                ranges.getLast().add(section);
-            }
-        }
+        List<List<TailSection>> ranges = TailSection.groupRanges(
+                read.sections().stream()
+                        .filter(section -> !intactSections.contains(section))
+                        .toList(),
+                rangeBytes);
         List<CompletableFuture<List<StoredSection>>> reads =
                 ranges.stream().map(this::readRange).toList();
         return CompletableFuture.allOf(reads.toArray(CompletableFuture<?>[]::new))

@@ -90,11 +90,18 @@ public final class HistoryVerifier {
 
     /** Returns the size of the object {@code key}, or nothing if it does not exist. */
     CompletableFuture<OptionalLong> findObjectSize(String key) {
-        return retryCall(() -> store.listObjects(key, null))
-                .thenApply(page -> page.objects().stream()
-                        .filter(object -> object.key().equals(key))
-                        .mapToLong(ObjectStore.ObjectSummary::sizeBytes)
-                        .findFirst());
+        return listPrefix(key).thenApply(page -> findListedSize(page, key));
+    }
+
+    CompletableFuture<ObjectStore.ObjectPage> listPrefix(String prefix) {
+        return retryCall(() -> store.listObjects(prefix, null));
+    }
+
+    static OptionalLong findListedSize(ObjectStore.ObjectPage page, String key) {
+        return page.objects().stream()
+                .filter(object -> object.key().equals(key))
+                .mapToLong(ObjectStore.ObjectSummary::sizeBytes)
+                .findFirst();
     }
 
     private final class RetryingReader implements ObjectReader {

@@ -1,5 +1,6 @@
 package io.tierlog.tiering.verify;
 
+import io.netty.buffer.ByteBuf;
 import io.tierlog.common.io.Futures;
 import io.tierlog.metadata.MetadataImage;
 import io.tierlog.metadata.TailStream;
@@ -15,15 +16,23 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One step of the listing or the reading of a cluster's tail objects. A finding counts only if metadata that is newer confirms it. */
 public final class TailStep {
-    /** The most objects that one call of {@link #verifyObjects} reads. */
+    /** The most objects that one call of {@link #verifyObjects} reads, all at once. */
     public static final int MAX_OBJECT_COUNT = 16;
+
+    /** One listing has the sizes of the keys that differ only in this many last digits. */
+    private static final int LISTED_DIGIT_COUNT = 2;
+
+    /** The most bytes of one GET, unless a single section is larger. */
+    private static final int MAX_RANGE_BYTES = 1 << 20;
 
     private final HistoryVerifier verifier;
     private final UUID clusterId;
@@ -53,20 +62,28 @@ public final class TailStep {
     }
 
     private CompletableFuture<TailReport> verifyObjects(TailStream stream, TailListing.Range range) {
-        Map<TailKey, TailReport.Damage> findings = new LinkedHashMap<>();
-        CompletableFuture<Void> progress = CompletableFuture.allOf();
+        Map<String, CompletableFuture<ObjectStore.ObjectPage>> pagesByPrefix = new HashMap<>();
+        Map<TailKey, CompletableFuture<TailReport.@Nullable Damage>> checks = new LinkedHashMap<>();
         for (int index = 0; index < MAX_OBJECT_COUNT && range.startSequence() + index < range.endSequence(); index++) {
-            TailKey key = new TailKey(clusterId, stream, range.startSequence() + index);
-            progress = progress.thenCompose(_ -> verifyObject(key, stream)).thenAccept(damage -> {
-                if (damage != null) {
-                    findings.put(key, damage);
-                }
-            });
+            TailKey tailKey = new TailKey(clusterId, stream, range.startSequence() + index);
+            String key = tailKey.formatKey();
+            CompletableFuture<OptionalLong> size = pagesByPrefix
+                    .computeIfAbsent(key.substring(0, key.length() - LISTED_DIGIT_COUNT), verifier::listPrefix)
+                    .thenCompose(page -> {
+                        OptionalLong listedSize = HistoryVerifier.findListedSize(page, key);
+                        // A store may end a page early.
+                        return listedSize.isPresent()
+                                ? CompletableFuture.completedFuture(listedSize)
+                                : verifier.findObjectSize(key);
+                    });
+            checks.put(tailKey, verifyObject(tailKey, size, stream));
         }
-        return progress.thenCompose(_ -> readImage()).thenApply(image -> {
-            findings.keySet().removeIf(key -> !isRequired(key, image));
-            return new TailReport(List.copyOf(findings.values()));
-        });
+        return CompletableFuture.allOf(checks.values().toArray(CompletableFuture<?>[]::new))
+                .thenCompose(_ -> readImage())
+                .thenApply(image -> new TailReport(checks.entrySet().stream()
+                        .filter(check -> isRequired(check.getKey(), image))
+                        .flatMap(check -> Stream.ofNullable(check.getValue().resultNow()))
+                        .toList()));
     }
 
     private CompletableFuture<MetadataImage> readImage() {
@@ -112,9 +129,10 @@ public final class TailStep {
         return progress.thenApply(_ -> listing);
     }
 
-    private CompletableFuture<TailReport.@Nullable Damage> verifyObject(TailKey tailKey, TailStream stream) {
+    private CompletableFuture<TailReport.@Nullable Damage> verifyObject(
+            TailKey tailKey, CompletableFuture<OptionalLong> listedSize, TailStream stream) {
         String key = tailKey.formatKey();
-        return verifier.findObjectSize(key)
+        return listedSize
                 .<TailReport.@Nullable Damage>thenCompose(size -> {
                     if (size.orElse(0) > 0) {
                         return TailObject.readIndex(verifier.reader, key, size.getAsLong())
@@ -155,11 +173,21 @@ public final class TailStep {
                         isRepeated ? CompletableFuture.completedFuture(true) : isRepeated(absentKey, sequence + 1));
     }
 
+    /** Reads consecutive sections with one GET, because an object has one for each partition that was written. */
     private CompletableFuture<?> readSections(TailObject index) {
+        List<List<TailSection>> ranges = TailSection.groupRanges(index.sections(), MAX_RANGE_BYTES);
         CompletableFuture<?> progress = CompletableFuture.allOf();
-        for (TailSection section : index.sections()) {
-            progress = progress.thenCompose(
-                    _ -> section.readBlocks(verifier.reader, verifier.codec).thenApply(List::size));
+        for (List<TailSection> sections : ranges) {
+            TailSection first = sections.getFirst();
+            int length = sections.stream().mapToInt(TailSection::storedBytes).sum();
+            progress = progress.thenCompose(_ ->
+                    verifier.reader.readRange(first.key(), first.position(), length, response -> {
+                        ByteBuf remaining = response.slice();
+                        for (TailSection section : sections) {
+                            section.decodeBlocks(remaining.readSlice(section.storedBytes()), verifier.codec);
+                        }
+                        return sections;
+                    }));
         }
         return progress;
     }

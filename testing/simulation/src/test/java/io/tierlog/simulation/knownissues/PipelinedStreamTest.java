@@ -63,6 +63,27 @@ class PipelinedStreamTest extends KnownIssueFixture {
         assertThat(consumeValues(orders)).containsEntry(offset - 1, "repeated").containsEntry(offset, "later");
     }
 
+    @Test
+    void verifiesAStepWithTwoConcurrentGetsForEachObjectAndOneListing() {
+        while (findNextSequence() < TailStep.MAX_OBJECT_COUNT) {
+            List.of(sendValue(orders, "value"), sendValue(invoices, "value")).forEach(simulation::await);
+        }
+        List<StoreCall.Operation> operations = new ArrayList<>();
+        store.addCallListener(call -> {
+            if (call.nodeName().equals(getNode(4).getName())) {
+                operations.add(call.operation());
+            }
+        });
+        store.setLatency(Duration.ofMillis(30), Duration.ofMillis(30));
+        long startNanos = simulation.getNowNanos();
+
+        assertThat(verifyStream()).isEmpty();
+        assertThat(operations).filteredOn(StoreCall.Operation.LIST::equals).hasSize(1);
+        assertThat(operations).filteredOn(StoreCall.Operation.GET::equals).hasSize(2 * TailStep.MAX_OBJECT_COUNT);
+        assertThat(Duration.ofNanos(simulation.getNowNanos() - startNanos))
+                .isLessThan(Duration.ofMillis(30L * TailStep.MAX_OBJECT_COUNT));
+    }
+
     /** With so few PUTs so far, no object repeats another. */
     @Test
     void sealsAnAbsentKeyAndKeepsWhatDoesNotDependOnIt() {
