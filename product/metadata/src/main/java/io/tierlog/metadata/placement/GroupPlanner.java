@@ -3,15 +3,28 @@ package io.tierlog.metadata.placement;
 import static io.tierlog.metadata.ReplicaGroups.GROUP_SIZE;
 
 import io.tierlog.metadata.ReplicaGroups;
-import java.util.Collections;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.NavigableSet;
+import java.util.Optional;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
-/** Moves whole partitions with three replicas into {@link ReplicaGroups}, and between them. Every replica's broker must be available. */
+/** Moves whole partitions with three replicas into {@link ReplicaGroups}, and between them. */
 final class GroupPlanner {
     /** The share of partitions that may lie outside the groups, so that the moves of single replicas are not undone. */
     private static final double TOLERATED_UNGROUPED_SHARE = 0.25;
+
+    private record Candidate(double weight, int partition) {
+        static final Comparator<Candidate> ORDER =
+                Comparator.comparingDouble(Candidate::weight).thenComparingInt(Candidate::partition);
+    }
+
+    /** A group with its movable partitions. */
+    private record Group(List<Integer> members, NavigableSet<Candidate> candidates) {}
 
     private final Assignment assignment;
     private final List<Integer> brokers;
@@ -25,7 +38,7 @@ final class GroupPlanner {
         groups = ReplicaGroups.formGroups(brokers, assignment::getRack, assignment::getSharedPartitionCount);
     }
 
-    /** Assigns each ungrouped partition to the group that has capacity and most of its replicas, if there are too many of them. */
+    /** Assigns each ungrouped partition to the group that has capacity and most of its replicas, if there are too many of them. Every replica's broker must be available. */
     void groupPartitions(int partitionCount) {
         List<Integer> ungroupedPartitions = IntStream.range(0, partitionCount)
                 .filter(partition -> assignment.getMembers(partition).length == GROUP_SIZE
@@ -61,29 +74,35 @@ final class GroupPlanner {
 
     /** Moves partitions to the least loaded group for as long as that lowers the sum of the groups' squared loads. */
     void balanceGroups() {
+        List<Group> sorted = groups.stream()
+                .map(members -> new Group(
+                        members,
+                        listPartitions(members).stream()
+                                .map(partition -> new Candidate(assignment.getWeight(partition), partition))
+                                .collect(Collectors.toCollection(() -> new TreeSet<>(Candidate.ORDER)))))
+                .collect(Collectors.toCollection(ArrayList::new));
         boolean hasMoved = !groups.isEmpty();
         while (hasMoved) {
-            List<List<Integer>> sorted = groups.stream()
-                    .sorted(Comparator.comparingDouble(this::computeLoad))
-                    .toList();
+            sorted.sort(Comparator.comparingDouble(group -> computeLoad(group.members())));
             hasMoved = sorted.reversed().stream().anyMatch(source -> moveBestPartition(source, sorted.getFirst()));
         }
     }
 
-    private boolean moveBestPartition(List<Integer> source, List<Integer> target) {
-        double difference = computeLoad(source) - computeLoad(target);
-        List<Integer> candidates = listPartitions(source).stream()
-                .filter(partition -> assignment.getWeight(partition) <= PlacementPlanner.MAX_SHIFTED_SHARE * difference)
-                .toList();
-        if (difference <= PlacementPlanner.REPLICA_TOLERANCE * meanLoad || candidates.isEmpty()) {
+    /** Moves the partition whose weight is nearest to half of the difference. */
+    private boolean moveBestPartition(Group source, Group target) {
+        double difference = computeLoad(source.members()) - computeLoad(target.members());
+        Candidate ideal = new Candidate(difference / 2, -1);
+        Optional<Candidate> best = Stream.of(
+                        source.candidates().floor(ideal), source.candidates().ceiling(ideal))
+                .filter(candidate ->
+                        candidate != null && candidate.weight() <= PlacementPlanner.MAX_SHIFTED_SHARE * difference)
+                .min(Comparator.comparingDouble(candidate -> Math.abs(candidate.weight() - ideal.weight())));
+        if (difference <= PlacementPlanner.REPLICA_TOLERANCE * meanLoad || best.isEmpty()) {
             return false;
         }
-        movePartition(
-                Collections.min(
-                        candidates,
-                        Comparator.comparingDouble(
-                                partition -> Math.abs(assignment.getWeight(partition) - difference / 2))),
-                target);
+        source.candidates().remove(best.get());
+        target.candidates().add(best.get());
+        movePartition(best.get().partition(), target.members());
         return true;
     }
 
