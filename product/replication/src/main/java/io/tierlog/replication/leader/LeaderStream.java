@@ -57,6 +57,8 @@ final class LeaderStream implements ConnectionHandler {
         void requestFlush();
 
         void onStreamClosed();
+
+        CatchUpMetrics getCatchUpMetrics();
     }
 
     /** A subscription whose epoch this broker does not lead, or not yet. */
@@ -359,6 +361,7 @@ final class LeaderStream implements ConnectionHandler {
             diskReadCount++;
             (neededForCommits ? commitDiskQueue : diskQueue).removeFirst().readFromDisk(sizeBytes -> {
                 diskReadCount--;
+                owner.getCatchUpMetrics().sentBytes().add(sizeBytes);
                 if (!neededForCommits) {
                     catchUpPacer.releaseReservedBytes(rangeReader.maxRangeBytes() - sizeBytes);
                 }
@@ -372,6 +375,7 @@ final class LeaderStream implements ConnectionHandler {
                 rangeReader.maxRangeBytes(), environment.clock().getMonotonicNanos());
         if (waitNanos > 0 && !catchUpTimerSet) {
             catchUpTimerSet = true;
+            owner.getCatchUpMetrics().waitNanos().add(waitNanos);
             loop.schedule(waitNanos, () -> {
                 catchUpTimerSet = false;
                 owner.requestFlush();

@@ -49,6 +49,7 @@ public final class ShardLeaders {
     private final ProbeCounter probes = new ProbeCounter();
     private final TickQueue ticks = new TickQueue();
     private final LastFollowerSampler followerSampler;
+    private final CatchUpMetrics catchUpMetrics;
     private final List<LeaderStream> streams = new ArrayList<>();
     private @Nullable Timer pacingTimer;
     private long lastFlushNanos;
@@ -79,6 +80,7 @@ public final class ShardLeaders {
         this.requests = new LeaderRequests(loop, controller, environment.metrics());
         this.epochStartReporter = new EpochStartReporter(loop, cluster, controller);
         this.progressReporter = new ProgressReporter(cluster, controller);
+        this.catchUpMetrics = CatchUpMetrics.register(environment.metrics());
         this.followerSampler = new LastFollowerSampler(environment.clock(), environment.metrics());
         this.lastFlushNanos = environment.clock().getMonotonicNanos();
     }
@@ -201,6 +203,11 @@ public final class ShardLeaders {
             } else {
                 loop.execute(ShardLeaders.this::flushStreams);
             }
+        }
+
+        @Override
+        public CatchUpMetrics getCatchUpMetrics() {
+            return catchUpMetrics;
         }
 
         @Override
