@@ -2,9 +2,12 @@ package io.tierlog.replication.leader;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.PriorityQueue;
+import java.util.Queue;
+import java.util.Random;
 import java.util.function.LongUnaryOperator;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -28,6 +31,17 @@ class CatchUpPacerTest {
         assertThat(queueingNanos.get(queueingNanos.size() * 9 / 10)).isLessThan(2 * CatchUpPacer.MAX_QUEUEING_NANOS);
     }
 
+    /** The delays are those of a follower on an overloaded machine: a median of 15 ms and a p90 of 55 ms, whatever the rate. */
+    @Test
+    void usesMostOfALinkAlthoughHalfOfTheSyncsAreLate() {
+        Random random = new Random(1);
+        double rate = simulateLink(8, 200e6, 10, _ -> (long) (15 * MILLISECOND * Math.exp(random.nextGaussian())));
+
+        queueingNanos.sort(null);
+        assertThat(rate).isGreaterThan(0.7 * 200e6);
+        assertThat(queueingNanos.get(queueingNanos.size() * 9 / 10)).isLessThan(2 * CatchUpPacer.MAX_QUEUEING_NANOS);
+    }
+
     @Test
     void speedsUpEvenIfTheDelayNeverReturnsToItsMinimum() {
         double rate = simulateLink(1, 1000e6, 300, nowNanos -> (nowNanos == 0 ? 1 : 200) * MILLISECOND);
@@ -48,12 +62,12 @@ class CatchUpPacerTest {
             int streamCount, double linkBytesPerSecond, int seconds, LongUnaryOperator getBaseDelayNanos) {
         List<CatchUpPacer> pacers =
                 Stream.generate(() -> new CatchUpPacer(0)).limit(streamCount).toList();
-        ArrayDeque<Transfer> transfers = new ArrayDeque<>();
+        Queue<Transfer> transfers = new PriorityQueue<>(Comparator.comparingLong(Transfer::syncedNanos));
         long linkFreeNanos = 0;
         long syncedBytes = 0;
         for (long nowNanos = 0; nowNanos < seconds * 1000L * MILLISECOND; nowNanos += MILLISECOND / 2) {
-            while (!transfers.isEmpty() && transfers.getFirst().syncedNanos() <= nowNanos) {
-                Transfer transfer = transfers.removeFirst();
+            while (!transfers.isEmpty() && transfers.element().syncedNanos() <= nowNanos) {
+                Transfer transfer = transfers.remove();
                 transfer.pacer().recordSync(transfer.sentNanos(), nowNanos);
                 syncedBytes += READ_BYTES;
             }
