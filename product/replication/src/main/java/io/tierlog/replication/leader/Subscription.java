@@ -3,6 +3,7 @@ package io.tierlog.replication.leader;
 import io.netty.buffer.ByteBuf;
 import io.tierlog.common.EpochStart;
 import io.tierlog.common.LogPosition;
+import io.tierlog.common.format.BatchBlock;
 import io.tierlog.common.format.CorruptDataException;
 import io.tierlog.common.format.RecordBatches;
 import io.tierlog.common.io.Clock;
@@ -42,6 +43,11 @@ final class Subscription implements FollowerLink {
     private int sentEpoch;
     private long sentOffset;
     private long sentHighWatermark = -1;
+
+    /** Where the last read from the disk has ended: its offset, and its position in the segment or -1. */
+    private long readEndOffset = -1;
+
+    private long readEndPosition = -1;
 
     /** Whether the subscription is in one of the stream's queues for entries, or is reading the disk. */
     private boolean entriesQueued;
@@ -250,20 +256,20 @@ final class Subscription implements FollowerLink {
             return;
         }
         boolean startsSegment = segment.getStartOffset() == sentOffset;
+        long position =
+                !stream.sendsBlocks() ? -1 : startsSegment ? 0 : sentOffset == readEndOffset ? readEndPosition : -1;
         loop.handleCompletion(
-                rangeReader.readRange(log, segment, sentOffset, segment.getEndOffset()),
-                batches -> {
+                rangeReader.readStoredRange(log, segment, sentOffset, position),
+                range -> {
+                    int sizeBytes = range.getSizeBytes();
                     if (!ended) {
-                        stream.startMessage(PullProtocol.BATCHES, handle)
-                                .writeBoolean(startsSegment)
-                                .writeInt(batches.readableBytes())
-                                .writeBytes(batches, batches.readerIndex(), batches.readableBytes());
-                        advanceCursor(RecordBatches.findEndOffset(batches));
+                        writeRange(range, startsSegment);
+                        readEndOffset = sentOffset;
+                        readEndPosition = position < 0 ? -1 : position + sizeBytes;
                         startSyncTiming();
                         requeueEntries();
                     }
-                    int sizeBytes = batches.readableBytes();
-                    batches.release();
+                    range.release();
                     onDone.accept(sizeBytes);
                 },
                 failure -> {
@@ -274,6 +280,22 @@ final class Subscription implements FollowerLink {
                     loop.schedule(READ_RETRY_INTERVAL, this::requeueEntries);
                     onDone.accept(0);
                 });
+    }
+
+    private void writeRange(RangeReader.StoredRange range, boolean startsSegment) {
+        ByteBuf batches = range.batches();
+        if (batches.isReadable()) {
+            stream.startMessage(PullProtocol.BATCHES, handle)
+                    .writeBoolean(startsSegment)
+                    .writeInt(batches.readableBytes())
+                    .writeBytes(batches, batches.readerIndex(), batches.readableBytes());
+            advanceCursor(RecordBatches.findEndOffset(batches));
+        }
+        long startOffset = sentOffset;
+        for (BatchBlock chunk : range.chunks()) {
+            stream.writeBlock(handle, startsSegment && sentOffset == startOffset, new SharedBlock(sentOffset, chunk));
+            advanceCursor(chunk.endOffset());
+        }
     }
 
     /** A large write is sent as its blocks, or, if they do not come, once the leader has synced it. */
