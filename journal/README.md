@@ -37,7 +37,8 @@ Each file records one design decision or measurement: the problem, every option 
 - [warm-up](warm-up.md): A restarted broker joins most ISRs only after a warm-up with canary partitions.
 - [replica-placement](replica-placement.md): Replicas form groups of three brokers. Its first choice, a ring, is **superseded** except outside groups.
 - [leader-balancing](leader-balancing.md): One rule moves leaders for preference, demotion and load.
-- [rebalancing](rebalancing.md): A greedy planner in the command uses Kafka's reassignment API.
+- [rebalancing](rebalancing.md): A greedy planner. Its place in the command and its rates are **superseded**.
+- [automatic-moves](automatic-moves.md): The controller replaces lost brokers and fills new ones, by live rates.
 
 ## The remote tier
 
@@ -116,6 +117,7 @@ Each file records one design decision or measurement: the problem, every option 
 - [other-inputs](other-inputs.md): Replay, lagging consumers and other loads against 0.1.0.
 - [latency-targets](latency-targets.md): The 50 ms target under rebuilds and bursts.
 - [bursts-and-overload](bursts-and-overload.md): Bursts, overload and a cold JVM.
+- [rebuild-rate](rebuild-rate.md): The pacer tolerates jitter, and a rebuild gets stored blocks.
 - [replay-rebuild](replay-rebuild.md): 500 replay jobs beside a rebuild.
 - [idle-cpu](idle-cpu.md): The CPU time of an idle broker.
 - [cost-of-bug-fixes](cost-of-bug-fixes.md): What the fixes of 0.2.0 cost in speed.

@@ -1,5 +1,7 @@
 # Rebalancing
 
+The controller now runs this planner too, with other rates; see [Automatic replacement and balance](automatic-moves.md).
+
 **Problem.** [Placement](replica-placement.md) balances counts, since a new topic has no load yet. With log-normal partition rates
 (sigma 1.5) on 45 brokers, the busiest broker then leads up to twice the mean, and a new broker gets nothing.
 
