@@ -87,8 +87,8 @@ final class StandbyStatusCommand extends BaseCommand {
         lines.add("Tail objects complete up to:    " + formatTime(result.completeTimeMs(), nowMs));
         lines.add(
                 result.completeTimeMs() == null
-                        ? "The lag is unknown. A takeover loses the offsets above, and whatever follows those under KEPT BELOW."
-                        : "A takeover loses at most the offsets above, and the records that reached the cluster's bucket after %s."
+                        ? "The lag is unknown. A takeover loses the listed offsets, and whatever follows those under KEPT BELOW."
+                        : "A takeover loses at most the listed offsets, and the records that reached the cluster's bucket after %s."
                                 .formatted(Instant.ofEpochMilli(result.completeTimeMs())));
         return String.join("\n", lines);
     }
