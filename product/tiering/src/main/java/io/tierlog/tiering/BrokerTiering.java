@@ -72,7 +72,14 @@ public final class BrokerTiering {
         UploadClient uploadClient =
                 new UploadClient(store, health, uploadGate, controller, retryPolicy, environment::generateId);
         this.coldReads = new ColdReads(
-                environment, config.coldReads(), config.chunkBytes(), store, health, codec, loop, hasUploadPriority);
+                environment,
+                config.coldReads(),
+                config.chunkBytes(),
+                store,
+                health,
+                codec,
+                loop,
+                () -> hasUploadPriority.getAsBoolean() || uploadGate.getTailLimitBytesPerSecond() > 0);
         this.tailReplayer = new TailReplayer(
                 loop,
                 store,

@@ -44,7 +44,7 @@ public final class ColdReads {
     private final RemoteReader reader;
     private final LongAdder localReadBytes;
 
-    /** Creates the service; while {@code hasUploadPriority} holds, cold reads get only their minimum rate. */
+    /** Creates the service; while {@code hasUploadPriority} holds, cold reads get only their minimum rate, which leaves the store to the uploads. */
     public ColdReads(
             NodeEnvironment environment,
             ColdReadConfig config,
