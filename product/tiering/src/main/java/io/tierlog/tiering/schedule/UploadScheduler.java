@@ -31,6 +31,11 @@ public final class UploadScheduler {
     private static final long STALL_NANOS = Duration.ofSeconds(20).toNanos();
 
     private static final long STALLED_PUT_NANOS = Duration.ofSeconds(4).toNanos();
+
+    /** The responses to stalled PUTs postpone the detection of an overload by at most this much. */
+    private static final long MAX_STALLED_RESPONSES_NANOS =
+            Duration.ofSeconds(12).toNanos();
+
     private static final long OVERLOAD_QUEUE_NANOS = Duration.ofMillis(150).toNanos();
     private static final int MIN_OVERLOAD_PERIOD_COUNT = 3;
 
@@ -205,7 +210,13 @@ public final class UploadScheduler {
 
     /** Records a PUT that has stalled while later ones were fast. The next stalls may have no successor that shows this. */
     public void recordStalledPut(long nowNanos) {
-        stalledPutExpiryNanos = nowNanos + STALLED_PUT_NANOS;
+        stalledPutExpiryNanos = Math.max(stalledPutExpiryNanos, nowNanos + STALLED_PUT_NANOS);
+    }
+
+    /** Records the end of such a PUT, even if a repetition has hidden it. The more of them end, the likelier a delay is another one. */
+    public void recordStalledResponse(long nowNanos) {
+        stalledPutExpiryNanos = Math.min(
+                Math.max(stalledPutExpiryNanos, nowNanos) + STALLED_PUT_NANOS, nowNanos + MAX_STALLED_RESPONSES_NANOS);
     }
 
     /** Records the confirmation of a key for which an acknowledgement waited, {@code delayNanos} after its first PUT. */

@@ -11,6 +11,12 @@ final class PutLatencies {
 
     private static final double MIN_OVERTAKE_PROBABILITY = 0.1;
 
+    /**
+     * A repetition of this size must be certain to overtake, and a smaller one likely in proportion. Repeated bytes delay their
+     * object and fill the window, which limits the rate of the stream (journal/other-inputs.md).
+     */
+    private static final double CERTAIN_OVERTAKE_BYTES = 8 << 20;
+
     private final long[] durationsNanos = new long[SAMPLE_COUNT];
     private long[] sortedNanos = new long[0];
     private long sampleCount;
@@ -49,10 +55,11 @@ final class PutLatencies {
         return Math.max(getQuantileNanos(0.8), getQuantileNanos(0.5) * 3 / 2);
     }
 
-    /** Returns whether a median PUT that starts now may well end before one that has run for {@code ageNanos}, or that is slower than any sample. */
-    boolean mayOvertake(long ageNanos) {
-        return countSamplesAbove(ageNanos + getQuantileNanos(0.5))
-                >= MIN_OVERTAKE_PROBABILITY * countSamplesAbove(ageNanos);
+    /** Returns whether a median PUT that starts now may well end before one that has run for {@code ageNanos}, or that is slower than any sample.
+     * The more {@code repeatedBytes} that costs, the likelier it must be. */
+    boolean mayOvertake(long ageNanos, long repeatedBytes) {
+        double minProbability = Math.clamp(repeatedBytes / CERTAIN_OVERTAKE_BYTES, MIN_OVERTAKE_PROBABILITY, 1);
+        return countSamplesAbove(ageNanos + getQuantileNanos(0.5)) >= minProbability * countSamplesAbove(ageNanos);
     }
 
     private long getQuantileNanos(double quantile) {

@@ -155,7 +155,8 @@ final class PutWindow {
             if (!write.isRepeatable || !latencies.hasDistribution() || blockBytes + repeatedBytes >= getFreeBytes()) {
                 break;
             }
-            if (!write.isStored && (write.hasFailedAttempt || latencies.mayOvertake(nowNanos - write.startNanos))) {
+            if (!write.isStored
+                    && (write.hasFailedAttempt || latencies.mayOvertake(nowNanos - write.startNanos, repeatedBytes))) {
                 if (!scheduler.admitsRedundantBytes(repeatedBytes, nowNanos)) {
                     break;
                 }
@@ -223,6 +224,9 @@ final class PutWindow {
         consecutiveFailureCount = 0;
         long durationNanos = nowNanos - attempt.startNanos();
         latencies.recordPut(durationNanos, attempt.isAlone());
+        if (write.isOvertaken && durationNanos > MAX_PIPELINED_WAIT_NANOS) {
+            scheduler.recordStalledResponse(nowNanos);
+        }
         if (!write.isInWindow) {
             return;
         }

@@ -29,6 +29,8 @@ final class PipelineComparison {
         }
         stores.forEach((name, store) -> printRow(name, store, run -> run.startOpenLoop(500, 10_000)));
         printRow("Standard, 33 MB/s", stores.get("Standard"), run -> run.startOpenLoop(500, 66_000));
+        printRow("Standard, 70 MB/s", stores.get("Standard"), run -> run.startOpenLoop(500, 140_000));
+        printRow("Standard, 100 MB/s", stores.get("Standard"), run -> run.startOpenLoop(500, 200_000));
         printRow("Standard, 5 batches/s", stores.get("Standard"), run -> run.startOpenLoop(5, 1_000));
         printRow("Standard, 1 client", stores.get("Standard"), run -> run.startClosedLoop(1, 1_000));
         printRow("Standard, 40 clients", stores.get("Standard"), run -> run.startClosedLoop(40, 4_000));

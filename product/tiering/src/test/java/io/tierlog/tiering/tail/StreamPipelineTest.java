@@ -56,6 +56,15 @@ class StreamPipelineTest {
     }
 
     @Test
+    void keepsUpWithAHighRateOnAVariableStore() {
+        run.setLogNormalLatency(45, 200, 0);
+        measureOpenLoop(200_000);
+
+        assertThat(run.computeLatencyMs(0.99)).isLessThan(500);
+        assertThat(run.redundantBytes).isLessThan(run.committedBytes * 2 / 3);
+    }
+
+    @Test
     void spacesPutsEvenlyAndSendsNoRedundantBytesToASteadyStore() {
         run.setLogNormalLatency(30, 33, 0);
         measureOpenLoop(10_000);

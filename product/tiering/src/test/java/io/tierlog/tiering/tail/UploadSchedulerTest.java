@@ -167,6 +167,21 @@ class UploadSchedulerTest {
     }
 
     @Test
+    void recognizesStalledPutsThatRepetitionsHaveHidden() {
+        int seedCount = 10;
+        double pacedShareSum = 0;
+        for (int seed = 0; seed < seedCount; seed++) {
+            ClusterUploadSimulation run = new ClusterUploadSimulation(seed, 3, 33e6);
+            run.link.runFor(Duration.ofSeconds(20));
+            run.configureStore(tail -> tail.latencyMs = () -> tail.random.nextInt(12) == 0 ? 1_800 : 30);
+            run.measureAfter(Duration.ZERO, MINUTE);
+            pacedShareSum += run.computePacedShare();
+        }
+
+        assertThat(pacedShareSum / seedCount).isLessThan(0.1);
+    }
+
+    @Test
     void pausesNoClientForLongAfterAShortLimit() {
         ClusterUploadSimulation run = startLimitedRun(1, Double.POSITIVE_INFINITY);
         for (int count = 0; count < 20; count++) {
