@@ -186,7 +186,7 @@ final class CommitState {
     }
 
     private boolean isStalled(FollowerProgress follower) {
-        return stalls.isStalled(follower.getBrokerId()) && stalls.reachesLimit(follower.getOvertakenChecks());
+        return stalls.isStalled(follower.getBrokerId());
     }
 
     /** Returns whether the ISR commits, and the assignment has enough replicas to do without one follower. */

@@ -117,10 +117,6 @@ final class FollowerProgress {
         stalls.recordLag(this, overtakenOffset, overtakenChecks);
     }
 
-    int getOvertakenChecks() {
-        return overtakenChecks;
-    }
-
     /** Makes the reported progress valid for an admission only once the current subscription has answered {@code probe}. */
     void setAdmissionProbe(long probe) {
         admissionProbe = probe;

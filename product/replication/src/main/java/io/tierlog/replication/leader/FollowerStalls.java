@@ -67,7 +67,7 @@ final class FollowerStalls {
         }
         longLagInTick = true;
         // A stall may overdraw the budget, since producers wait for as long as the follower is in any ISR of theirs.
-        if (reachesLimit(lagChecks) && removalBudget > 0) {
+        if (lagChecks >= Math.round(limitChecks) && removalBudget > 0) {
             BrokerState state = statesByBrokerId.computeIfAbsent(follower.getBrokerId(), _ -> new BrokerState());
             state.stalledProgress = follower;
             state.awaitedOffset = awaitedOffset;
@@ -76,10 +76,6 @@ final class FollowerStalls {
             state.remainingDelayTicks = (int) state.rejoinDelayTicks;
             stallCount++;
         }
-    }
-
-    boolean reachesLimit(int lagChecks) {
-        return lagChecks >= Math.round(limitChecks);
     }
 
     /** Charges the removal of a stalled follower from one ISR to the budget. */

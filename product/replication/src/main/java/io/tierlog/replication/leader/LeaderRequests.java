@@ -5,6 +5,11 @@ import io.tierlog.common.PartitionId;
 import io.tierlog.common.io.EventLoop;
 import io.tierlog.metadata.rpc.ControllerClient;
 import io.tierlog.metadata.rpc.ControllerRequest;
+import io.tierlog.metadata.rpc.ControllerRequest.PartitionVersion;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
@@ -14,6 +19,11 @@ import org.slf4j.LoggerFactory;
 final class LeaderRequests {
     private static final Logger LOG = LoggerFactory.getLogger(LeaderRequests.class);
 
+    private static final int MAX_PARTITIONS_PER_REQUEST = 1_000;
+
+    private record PendingChange(PartitionVersion version, Runnable onAnswered) {}
+
+    private final Map<CommitState.MemberChange, List<PendingChange>> pendingChanges = new LinkedHashMap<>();
     private final EventLoop loop;
     private final ControllerClient controller;
     private final ResignationBackoff resignationBackoff = new ResignationBackoff();
@@ -46,9 +56,39 @@ final class LeaderRequests {
         skippedOffsetCount.add(endOffset - startOffset);
     }
 
+    /** As {@link #sendProposal}. Proposals with the same member change share a request. A removal is sent after this loop
+     * iteration; an admission, for which nothing waits, with the next removal or at the end of the tick. */
     void sendNewProposal(CommitState.Proposal proposal, Runnable onAnswered) {
         isrShrinkCount.add(proposal.removedFollowerIds().size());
-        sendProposal(proposal.request(), onAnswered);
+        ControllerRequest.AlterPartition request = proposal.request();
+        CommitState.MemberChange change = proposal.memberChange();
+        if (change == null) {
+            sendProposal(request, onAnswered);
+            return;
+        }
+        if (!change.joins() && !pendingChanges.containsKey(change)) {
+            loop.execute(this::sendMemberChanges);
+        }
+        pendingChanges
+                .computeIfAbsent(change, _ -> new ArrayList<>())
+                .add(new PendingChange(
+                        new PartitionVersion(request.partitionId(), request.partitionEpoch()), onAnswered));
+    }
+
+    void sendMemberChanges() {
+        pendingChanges.forEach((change, all) -> {
+            for (int index = 0; index < all.size(); index += MAX_PARTITIONS_PER_REQUEST) {
+                List<PendingChange> changes =
+                        all.subList(index, Math.min(all.size(), index + MAX_PARTITIONS_PER_REQUEST));
+                sendProposal(
+                        new ControllerRequest.ChangeIsrMember(
+                                change.member(),
+                                change.joins(),
+                                changes.stream().map(PendingChange::version).toList()),
+                        () -> changes.forEach(pending -> pending.onAnswered().run()));
+            }
+        });
+        pendingChanges.clear();
     }
 
     /** Sends {@code proposal}, and runs {@code onAnswered} after any outcome, because only an image proves one. */

@@ -488,6 +488,7 @@ public final class PartitionLeader implements Leadership {
         if (stopped) {
             return;
         }
+        stallMonitor.addActiveLeader(this);
         confirmations.removeIf(confirmation -> confirmation.result().isDone());
         long pendingProbe =
                 confirmations.isEmpty() ? 0 : confirmations.getFirst().probe();

@@ -137,6 +137,7 @@ public final class ShardLeaders {
         // A stream's keepalive flushes it alone.
         clearCompressions();
         ticks.runTasks();
+        requests.sendMemberChanges();
         progressReporter.onTick();
         followerSampler.onTick();
     }

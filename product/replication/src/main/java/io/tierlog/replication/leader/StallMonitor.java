@@ -19,6 +19,9 @@ final class StallMonitor {
     private final LongAdder stallCount;
     private final List<PartitionLeader> pendingLeaders = new ArrayList<>();
 
+    /** The leaders that had work in the last tick. They will probably wait for a stalled follower, so they remove it in advance. */
+    private final List<PartitionLeader> activeLeaders = new ArrayList<>();
+
     private boolean checkScheduled;
 
     StallMonitor(EventLoop loop, Metrics metrics, Duration initialTimeout) {
@@ -38,8 +41,13 @@ final class StallMonitor {
         scheduleCheck();
     }
 
+    void addActiveLeader(PartitionLeader leader) {
+        activeLeaders.add(leader);
+    }
+
     /** Precedes the ticks of the leaders. */
     void onTick(int clusterShardCount) {
+        activeLeaders.clear();
         stalls.onTick(clusterShardCount);
     }
 
@@ -56,6 +64,7 @@ final class StallMonitor {
         pendingLeaders.removeIf(leader -> !leader.measureFollowers());
         if (stalls.getStallCount() > previousStallCount) {
             stallCount.add(stalls.getStallCount() - previousStallCount);
+            activeLeaders.forEach(PartitionLeader::proposeChanges);
         }
         boolean hasStall = stalls.updateStalls();
         if (hasStall) {
