@@ -23,16 +23,13 @@ final class FileTaskQueue {
 
     private static final int REPLAY_THREAD_COUNT = 8;
 
-    /** @param file the only file that the task changes, or null if the task must run alone */
-    private record DeferredTask(@Nullable SegmentFile file, DiskTask task, Runnable onCompletion) {}
-
-    private final DiskTaskRunner runner;
+    private final RunningFileTasks runningTasks;
     private final Threads replayThreads;
-    private final ArrayDeque<DeferredTask> deferredTasks = new ArrayDeque<>();
+    private final ArrayDeque<FileTask> deferredTasks = new ArrayDeque<>();
     private boolean isPaused = true;
 
     FileTaskQueue(DiskTaskRunner runner, Threads replayThreads) {
-        this.runner = runner;
+        this.runningTasks = new RunningFileTasks(runner::runOrStop);
         this.replayThreads = replayThreads;
     }
 
@@ -41,18 +38,18 @@ final class FileTaskQueue {
         submitWrite(null, task, onCompletion);
     }
 
-    /** Like {@link #submitTask}, for a task that writes only {@code file}. Replay overlaps it with the writes of other files. */
+    /** Like {@link #submitTask}, for a task that writes only {@code file}. It overlaps with the writes of other files. */
     void submitWrite(@Nullable SegmentFile file, DiskTask task, Runnable onCompletion) {
         if (!isPaused) {
-            runner.runOrStop(task, onCompletion);
+            runningTasks.addTask(new FileTask(file, task, onCompletion));
         } else {
-            deferredTasks.add(new DeferredTask(file, task, onCompletion));
+            deferredTasks.add(new FileTask(file, task, onCompletion));
         }
     }
 
     /** During replay: runs the oldest tasks, waits for them, and returns whether there was one. */
     boolean runDeferredTasks() {
-        List<DeferredTask> tasks = takeIndependentTasks();
+        List<FileTask> tasks = takeIndependentTasks();
         if (tasks.size() > 1) {
             runInParallel(tasks);
         } else {
@@ -69,13 +66,13 @@ final class FileTaskQueue {
 
     void resumeTasks() {
         isPaused = false;
-        deferredTasks.forEach(deferred -> submitTask(deferred.task(), deferred.onCompletion()));
+        deferredTasks.forEach(runningTasks::addTask);
         deferredTasks.clear();
     }
 
     /** Removes the oldest task and, if that is a write, the writes of other files that directly follow it. */
-    private List<DeferredTask> takeIndependentTasks() {
-        List<DeferredTask> tasks = new ArrayList<>();
+    private List<FileTask> takeIndependentTasks() {
+        List<FileTask> tasks = new ArrayList<>();
         Set<SegmentFile> files = new HashSet<>();
         while (!deferredTasks.isEmpty() && tasks.size() < MAX_REPLAY_WRITES) {
             SegmentFile file = deferredTasks.element().file();
@@ -90,11 +87,11 @@ final class FileTaskQueue {
         return tasks;
     }
 
-    private void runInParallel(List<DeferredTask> tasks) {
+    private void runInParallel(List<FileTask> tasks) {
         int threadCount = Math.min(REPLAY_THREAD_COUNT, tasks.size());
         List<Supplier<Boolean>> threadTasks = new ArrayList<>();
         for (int threadIndex = 0; threadIndex < threadCount; threadIndex++) {
-            List<DeferredTask> share = tasks.subList(
+            List<FileTask> share = tasks.subList(
                     threadIndex * tasks.size() / threadCount, (threadIndex + 1) * tasks.size() / threadCount);
             threadTasks.add(() -> {
                 share.forEach(FileTaskQueue::runTask);
@@ -104,9 +101,9 @@ final class FileTaskQueue {
         replayThreads.runAll(threadTasks);
     }
 
-    private static void runTask(DeferredTask deferred) {
+    private static void runTask(FileTask deferred) {
         try {
-            deferred.task().run();
+            deferred.action().run();
         } catch (IOException e) {
             throw new UncheckedIOException("A segment write failed during recovery", e);
         }

@@ -54,6 +54,9 @@ final class SegmentFlusher {
     /** The first WAL position of each write in {@link #tasks}, in submission order. */
     private final ArrayDeque<Long> pendingPositions = new ArrayDeque<>();
 
+    /** The writes in {@link #tasks} that end with a leader's block. They cost little, and must not delay this shard's own blocks. */
+    private int blockWriteCount;
+
     private int bypassWriteCount;
 
     /** The lowest position of the bypass writes in progress. */
@@ -233,7 +236,8 @@ final class SegmentFlusher {
     }
 
     private void flushDueLogs() {
-        while (pendingPositions.size() < (isStarted ? MAX_BACKGROUND_WRITES : FileTaskQueue.MAX_REPLAY_WRITES)) {
+        while (pendingPositions.size() - blockWriteCount
+                < (isStarted ? MAX_BACKGROUND_WRITES : FileTaskQueue.MAX_REPLAY_WRITES)) {
             CachedLog log = order.findDueLog();
             if (log == null) {
                 return;
@@ -266,6 +270,8 @@ final class SegmentFlusher {
     private void submitWrite(CachedLog log, Segment segment, long endOffset, boolean isLast) {
         TailIndex tailIndex = log.getTailIndex();
         pendingPositions.add(tailIndex.hasUnflushedBatches() ? tailIndex.getFirstUnflushedPosition() : Long.MAX_VALUE);
+        int addedBlockWriteCount = endOffset == log.getFlushState().getLeaderBlocksEndOffset() ? 1 : 0;
+        blockWriteCount += addedBlockWriteCount;
         SegmentWrite write = createWrite(log, segment, endOffset);
         SegmentSummary summary = segment.getSubmittedSummary();
         boolean isReplayed = !isStarted;
@@ -285,6 +291,7 @@ final class SegmentFlusher {
                 () -> {
                     completeWrite(log, segment, write);
                     pendingPositions.remove();
+                    blockWriteCount -= addedBlockWriteCount;
                     flushDueLogs();
                     onSpaceFreed.run();
                 });
