@@ -26,6 +26,7 @@ import io.tierlog.runtime.system.DirectoryLock;
 import io.tierlog.runtime.system.HeapPages;
 import io.tierlog.runtime.system.SchedulerMonitor;
 import io.tierlog.runtime.system.SystemEnvironment;
+import io.tierlog.runtime.system.ThreadPriorities;
 import io.tierlog.server.api.ShardMetadata;
 import io.tierlog.server.network.ListenerSecurity;
 import io.tierlog.server.status.BrokerMonitor;
@@ -151,6 +152,7 @@ public final class BrokerProcess implements AutoCloseable {
         resources.addResource(links);
         forwardedRequests.setHandlers(server::createForwardedTable, broker::getImage);
         LogService firstShard = broker.getLogServices().getFirst();
+        ThreadPriorities.moveCompilersToBackground();
         HeapPages.prefaultUnderLoad(firstShard.getEventLoop(), broker::isBusy);
         BrokerMonitor monitor =
                 BrokerMonitor.start(config.nodeId(), firstShard, environment.metrics(), broker.getTiering()::getStatus);

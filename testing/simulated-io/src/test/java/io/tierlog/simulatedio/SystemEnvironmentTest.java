@@ -206,7 +206,11 @@ class SystemEnvironmentTest extends EnvironmentContract {
                     .get());
         }
         assertThat(niceValues)
-                .containsExactly(baseValue, baseValue, Math.min(19, baseValue + 6), Math.min(19, baseValue + 10));
+                .containsExactly(
+                        baseValue,
+                        Math.min(19, baseValue + 4),
+                        Math.min(19, baseValue + 9),
+                        Math.min(19, baseValue + 12));
     }
 
     @Override

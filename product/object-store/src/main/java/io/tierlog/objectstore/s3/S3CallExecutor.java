@@ -106,12 +106,7 @@ final class S3CallExecutor implements AutoCloseable {
                 executor,
                 config.getMaxDownloadConnections());
         this.uploadClient = new DirectClient(
-                "store-put",
-                Threads.Priority.LIVE_COMPUTATION,
-                signer,
-                trustManagers,
-                executor,
-                config.getMaxUploadConnections());
+                "store-put", Threads.Priority.LIVE, signer, trustManagers, executor, config.getMaxUploadConnections());
         this.pacedUploadClient = new DirectClient(
                 "store-upload",
                 Threads.Priority.BACKGROUND,
