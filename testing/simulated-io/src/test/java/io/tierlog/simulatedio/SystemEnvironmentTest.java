@@ -208,9 +208,10 @@ class SystemEnvironmentTest extends EnvironmentContract {
         assertThat(niceValues)
                 .containsExactly(
                         baseValue,
-                        Math.min(19, baseValue + 4),
-                        Math.min(19, baseValue + 9),
-                        Math.min(19, baseValue + 12));
+                        Math.min(19, baseValue + 5),
+                        Math.min(19, baseValue + 6),
+                        Math.min(19, baseValue + 13),
+                        Math.min(19, baseValue + 15));
     }
 
     @Override

@@ -11,8 +11,11 @@ public interface Threads {
         LIVE,
         /** On that path too, but computing for milliseconds, so the event loops preempt it. */
         LIVE_COMPUTATION,
-        /** Must keep up with ingest, but no client waits for it: segment writes and uploads. */
+        /** Must make progress under any load, but is not on the path of most requests: uploads, logins and checkpoints. */
         BACKGROUND,
+
+        /** Must keep up with ingest on average, and computes much: segment writes, whose backlog the tail cache holds. */
+        BULK,
         /** Uses the CPU time that the other priorities leave: cold reads, rebuilds and scrubbing. */
         COLD
     }

@@ -39,15 +39,17 @@ public final class ThreadPriorities {
     private static final int SCHED_BATCH = 3;
 
     /** A shard that uses more than its share of a CPU cannot preempt another thread, so it gets about three quarters. */
-    private static final int COMPUTATION_NICE_INCREMENT = 4;
+    private static final int COMPUTATION_NICE_INCREMENT = 5;
 
-    private static final int BACKGROUND_NICE_INCREMENT = 9;
+    private static final int BACKGROUND_NICE_INCREMENT = 6;
+    private static final int COMPILER_NICE_INCREMENT = 9;
+    private static final int BULK_NICE_INCREMENT = 13;
 
     /**
-     * About a fifteenth of a live thread's share. Less (nice 19 or SCHED_IDLE) inverts priorities: a safepoint waits for every
+     * About a thirtieth of a live thread's share. Less (nice 19 or SCHED_IDLE) inverts priorities: a safepoint waits for every
      * preempted Java thread.
      */
-    private static final int COLD_NICE_INCREMENT = 12;
+    private static final int COLD_NICE_INCREMENT = 15;
 
     /** Since Linux 6.12, a thread that wakes up preempts one with a longer time slice. Earlier kernels ignore it. */
     private static final long LIVE_WORKER_TIME_SLICE_NANOS = 100_000;
@@ -69,11 +71,12 @@ public final class ThreadPriorities {
             case LIVE -> setAttributes(0, LIVE_WORKER_TIME_SLICE_NANOS);
             case LIVE_COMPUTATION -> setAttributes(COMPUTATION_NICE_INCREMENT, COMPUTATION_TIME_SLICE_NANOS);
             case BACKGROUND -> setAttributes(BACKGROUND_NICE_INCREMENT, DEFAULT_TIME_SLICE);
+            case BULK -> setAttributes(BULK_NICE_INCREMENT, DEFAULT_TIME_SLICE);
             case COLD -> setAttributes(COLD_NICE_INCREMENT, DEFAULT_TIME_SLICE);
         }
     }
 
-    /** Gives the threads of the JIT compiler, which are busy for the first minutes under load, the priority of background work. */
+    /** Makes the threads of the JIT compiler, which are busy for the first minutes under load, yield to live traffic. */
     public static void moveCompilersToBackground() {
         if (SCHED_SETATTR == null) {
             return;
@@ -83,7 +86,7 @@ public final class ThreadPriorities {
                 if (COMPILER_THREAD_NAME
                         .matcher(Files.readString(thread.toPath().resolve("comm"), StandardCharsets.ISO_8859_1))
                         .matches()) {
-                    setAttributes(Long.parseLong(thread.getName()), BACKGROUND_NICE_INCREMENT, DEFAULT_TIME_SLICE);
+                    setAttributes(Long.parseLong(thread.getName()), COMPILER_NICE_INCREMENT, DEFAULT_TIME_SLICE);
                 }
             } catch (IOException _) {
                 // The thread has ended.

@@ -48,11 +48,11 @@ final class FlushOrder {
     /** Later batches may still bypass the WAL, and are flushed only above {@link #maxTotalBytes}. It is 0 during replay. */
     private long sealedPosition;
 
-    /** @param maxUnflushedBytes is multiplied by 3/4 for leaders and by 5/4 for followers */
+    /** @param maxUnflushedBytes is multiplied by 5/8 for leaders and by 3/2 for followers */
     FlushOrder(long maxUnflushedBytes) {
         maxTotalBytes = maxUnflushedBytes;
-        leaders = new RoleQueue(maxUnflushedBytes * 3 / 4, maxUnflushedBytes * 7 / 4);
-        followers = new RoleQueue(maxUnflushedBytes * 5 / 4, maxUnflushedBytes * 5 / 2);
+        leaders = new RoleQueue(maxUnflushedBytes * 5 / 8, maxUnflushedBytes * 3 / 2);
+        followers = new RoleQueue(maxUnflushedBytes * 3 / 2, maxUnflushedBytes * 11 / 4);
     }
 
     /** Called before the batch at {@code position} is added to the tail index of {@code log}. */

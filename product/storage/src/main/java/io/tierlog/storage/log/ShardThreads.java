@@ -22,7 +22,7 @@ public record ShardThreads(
                 loop,
                 threads.createWorker("wal-" + shardIndex, 1, Threads.Priority.LIVE),
                 threads.createWorker("wal-bypass-" + shardIndex, BYPASS_THREAD_COUNT, Threads.Priority.LIVE),
-                threads.createWorker("segment-" + shardIndex, SEGMENT_THREAD_COUNT, Threads.Priority.BACKGROUND),
+                threads.createWorker("segment-" + shardIndex, SEGMENT_THREAD_COUNT, Threads.Priority.BULK),
                 threads.createWorker("checkpoint-" + shardIndex, 1, Threads.Priority.BACKGROUND));
     }
 }
