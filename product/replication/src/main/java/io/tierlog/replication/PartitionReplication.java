@@ -232,6 +232,11 @@ public final class PartitionReplication implements LocalLog.Listener, PartitionF
     }
 
     @Override
+    public boolean isRemoteAckEnabled() {
+        return topic.config().remoteAckEnabled();
+    }
+
+    @Override
     public boolean checkSpace(int sizeBytes) {
         // No leader throttles its producers for a replica outside the ISR.
         boolean backlogAtLimit = diskBudget.getPressure() >= 1

@@ -296,7 +296,7 @@ final class FollowerStream implements ConnectionHandler {
             if (!logStore.hasAppendCapacity(batches.readableBytes())) {
                 return false;
             }
-            pacing.countAppend();
+            pacing.countAppend(follower.isRemoteAckEnabled());
             follower.appendBatches(batches, startsSegment);
         }
         return true;
@@ -315,7 +315,7 @@ final class FollowerStream implements ConnectionHandler {
             if (!logStore.hasAppendCapacity(block.sizeBytes())) {
                 return false;
             }
-            pacing.countAppend();
+            pacing.countAppend(follower.isRemoteAckEnabled());
             follower.appendBlock(startOffset, block, startsSegment, codec);
         }
         follower.addLeaderBlock(startOffset, block);

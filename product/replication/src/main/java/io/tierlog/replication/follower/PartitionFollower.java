@@ -28,6 +28,8 @@ public final class PartitionFollower {
         /** Returns whether the disk budget allows this replica to copy {@code sizeBytes} of batches. */
         boolean checkSpace(int sizeBytes);
 
+        boolean isRemoteAckEnabled();
+
         void onCommitted();
 
         void onSegmentsChanged();
@@ -68,6 +70,10 @@ public final class PartitionFollower {
 
     public boolean isAccepted() {
         return accepted;
+    }
+
+    boolean isRemoteAckEnabled() {
+        return replica.isRemoteAckEnabled();
     }
 
     void onDisconnected() {

@@ -190,7 +190,7 @@ public final class PartitionLeader implements Leadership {
     /** Appends a validated batch, for which the log store has capacity, and offers it to the followers. */
     public void appendBatch(ByteBuf batch) {
         log.appendAsLeader(batch);
-        pacing.countAppend();
+        pacing.countAppend(topic.config().remoteAckEnabled());
         pacing.getCommitTimer().recordAppend(log.getPartitionId(), log.getEndOffset());
         followerSampler.recordAppend(log.getPartitionId(), log.getEndOffset());
         forEachLink(FollowerLink::offerEntries);

@@ -24,11 +24,18 @@ public final class Pacing {
     private static final double SLOW_COMMIT_NANOS = 3_000_000;
 
     private static final double MIN_INTERVAL_SCALE = 0.4;
+    /** An acknowledgement that waits for the bucket hardly notices longer intervals, which save wake-ups and syncs. */
+    private static final double REMOTE_ACK_INTERVAL_SCALE = 2;
+
+    /** That scale applies while less than one of this many batches has no remote acknowledgement. */
+    private static final int BATCHES_PER_LOCAL_ACK = 16;
+
     private static final int SMOOTHING_TICK_COUNT = 4;
 
     private final CommitTimer commitTimer;
     private double intervalScale = 1;
     private int batchCount;
+    private int localAckBatchCount;
     private volatile double saturationFraction;
     private volatile boolean recentAppends;
     private volatile double loadFraction;
@@ -42,8 +49,9 @@ public final class Pacing {
     }
 
     /** Counts one append of a leader or a follower. */
-    public void countAppend() {
+    public void countAppend(boolean remoteAckEnabled) {
         batchCount++;
+        localAckBatchCount += remoteAckEnabled ? 0 : 1;
     }
 
     public void onTick() {
@@ -51,12 +59,16 @@ public final class Pacing {
         recentAppends = batchCount > 0;
         // The round trip that the busiest producer needs shrinks with the rate, and shorter intervals then still fill a
         // frame.
-        double targetScale = Math.max(
+        double localAckScale = Math.max(
                 (double) HIGH_BATCHES_PER_TICK / Math.max(batchCount, 1),
                 commitTimer.takeMinimumNanos() / SLOW_COMMIT_NANOS);
-        intervalScale += (Math.clamp(targetScale, MIN_INTERVAL_SCALE, 1) - intervalScale) / SMOOTHING_TICK_COUNT;
+        double targetScale = localAckBatchCount < batchCount / BATCHES_PER_LOCAL_ACK
+                ? REMOTE_ACK_INTERVAL_SCALE
+                : Math.clamp(localAckScale, MIN_INTERVAL_SCALE, 1);
+        intervalScale += (targetScale - intervalScale) / SMOOTHING_TICK_COUNT;
         saturationFraction = computeFraction(HIGH_BATCHES_PER_TICK, SATURATED_BATCHES_PER_TICK);
         batchCount = 0;
+        localAckBatchCount = 0;
     }
 
     /** Returns whether the last tick had an append. Callable from any thread. */

@@ -27,7 +27,7 @@ class PacingTest implements Clock {
         Pacing pacing = new Pacing(this);
         for (int tick = 0; tick < 40; tick++) {
             for (int batch = 0; batch < batchesPerTick; batch++) {
-                pacing.countAppend();
+                pacing.countAppend(false);
             }
             pacing.getCommitTimer().recordAppend(PARTITION_ID, tick + 1);
             pacing.getCommitTimer().recordCommit(PARTITION_ID, tick);
@@ -38,6 +38,22 @@ class PacingTest implements Clock {
         assertThat(pacing.getReplicationIntervalNanos() / 1000).isCloseTo(expectedCommitIntervalMicros, within(1L));
         assertThat(pacing.getFlushIntervalNanos(2) / 1000).isCloseTo(expectedCommitIntervalMicros, within(1L));
         assertThat(pacing.getFetchIntervalNanos() / 1000).isEqualTo(expectedFetchIntervalMicros);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"100, 0, 0", "10000, 100, 2000", "10000, 1000, 1000"})
+    void lengthensCommitIntervalsOnlyIfNearlyAllBatchesWaitForTheBucket(
+            int batchesPerTick, int localAckCount, long expectedIntervalMicros) {
+        Pacing pacing = new Pacing(this);
+        for (int tick = 0; tick < 40; tick++) {
+            for (int batch = 0; batch < batchesPerTick; batch++) {
+                pacing.countAppend(batch >= localAckCount);
+            }
+            pacing.onTick();
+        }
+
+        assertThat(pacing.getReplicationIntervalNanos() / 1000).isCloseTo(expectedIntervalMicros, within(1L));
+        assertThat(pacing.getFlushIntervalNanos(2) / 1000).isCloseTo(expectedIntervalMicros, within(1L));
     }
 
     @Override
