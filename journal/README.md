@@ -13,6 +13,7 @@ Each file records one design decision or measurement: the problem, every option 
 - [wal-layout](wal-layout.md): One ring per shard is both the tail cache and the buffer of a WAL that its partitions share.
 - [disk-bandwidth](disk-bandwidth.md): Large batches skip the WAL, and segment files are reused. **Partly superseded** by compressed-segments.
 - [compressed-segments](compressed-segments.md): Segment files are compressed blocks, which the leader makes and its followers store.
+- [segment-writers](segment-writers.md): Three threads write a shard's segment files, so that the followers get the leader's blocks in time.
 - [blocks-footers-and-deletion-state](blocks-footers-and-deletion-state.md): Segments, tail objects, compaction and deletion share one block format and one rule for removal.
 - [segment-closing](segment-closing.md): One class decides when a segment closes, with staggered limits.
 - [producer-state](producer-state.md): Producer state is derived, without snapshot files.
@@ -54,7 +55,8 @@ Each file records one design decision or measurement: the problem, every option 
 - [bucket-readers](bucket-readers.md): A reader without the cluster, and the heartbeat that shows the lag of a bucket's replica.
 - [compaction](compaction.md): The leader compacts in the bucket, and never rewrites the replicated log.
 - [scrubber](scrubber.md): Each new object is verified once, and the rest in a slow pass.
-- [s3-client](s3-client.md): The synchronous SDK client, with a thread for each call.
+- [s3-client](s3-client.md): The synchronous SDK client, with a thread for each call. **Partly superseded** by direct-requests.
+- [direct-requests](direct-requests.md): PUTs go from event loops, with the SDK's signature but without its pipeline.
 - [store-outage](store-outage.md): Circuit breakers keep an outage's retries from delaying live traffic.
 
 ## Metadata and operation
@@ -82,7 +84,7 @@ Each file records one design decision or measurement: the problem, every option 
 - [reply-pacing](reply-pacing.md): Produce responses are paced; writes pass other requests, and offset commits are coalesced.
 - [interval-polling](interval-polling.md): A busy connection loop polls at intervals, on its own half of the CPUs.
 - [thread-layout](thread-layout.md): Shards get CPUs of their own. **Not in the product**, which has the layout of interval-polling.
-- [thread-priorities](thread-priorities.md): Background threads have nice +6, and cold ones +10.
+- [thread-priorities](thread-priorities.md): The shards go first, then the tail, the compiler, segment writes and cold reads.
 - [slow-clients](slow-clients.md): Memory budgets belong to the process, and a slow client that makes progress finishes.
 - [large-requests](large-requests.md): Expensive requests are limited by their entries, and run on background loops.
 - [fetch-memory](fetch-memory.md): A response's memory is reserved before it is filled.
@@ -101,6 +103,7 @@ Each file records one design decision or measurement: the problem, every option 
 
 ## Measurements and reviews
 
+- [cpu-per-record](cpu-per-record.md): The counted limit of a record, the profile beside it, and the designs for compressing once that lost.
 - [expected-writes](expected-writes.md): A tail object waits for the next requests of a producer whose window limits its rate.
 - [write-path-tuning](write-path-tuning.md): Twelve small changes to the write path, of which none was adopted.
 - [write-path-check](write-path-check.md): An independent check of the write path, rolling upgrades and links.
