@@ -126,5 +126,6 @@ Each file records one design decision or measurement: the problem, every option 
 - [cost-of-bug-fixes](cost-of-bug-fixes.md): What the fixes of 0.2.0 cost in speed.
 - [fuzzers](fuzzers.md): An hour of fuzzing.
 - [fuzzers-after-fixes](fuzzers-after-fixes.md): A second hour, with more fuzzers.
+- [fuzzers-of-new-formats](fuzzers-of-new-formats.md): Twenty minutes for increments, tail indexes and links.
 - [last-long-runs](last-long-runs.md): Long histories, simulations and fuzzing of 0.2.0.
 - [contradicting-documents](contradicting-documents.md): Contradictions in the documents, and which of them were bugs.

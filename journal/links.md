@@ -69,8 +69,28 @@ The third run added the pause between small fetches; the runs did not alternate,
 | Tail objects and uploads | 1.2 |
 | Others, and threads that had ended | 4.0 |
 
-So the target of 100 MB/s per core is missed by a factor of 2.5 to 3.5, and no change in the link can reach it. It needs a cheaper write path, or an import that writes segment objects without replicas.
-That would need a second way to commit segments and their transaction footers, and was not tried.
+### The limit, and what the link can gain
+
+Three copies of 1 GB a run, after two for warm-up, on six CPUs at a load average of 75 to 150. The runs were old, new, old:
+
+| | MB per CPU second of all brokers | Seconds of the link's thread |
+|---|---|---|
+| The conversion copies each batch | 45, 53, 53; 43, 54, 49 | 1.04, 0.86, 1.08; 1.30, 0.92, 1.15 |
+| It appends slices of the fetched bytes | 52, 52, 56 | 0.95, 0.94, 0.80 |
+
+The difference is within the noise. By itself, in three alternating runs, the conversion of batches of 64 KB fell from between 0.095 and 0.170 s per GB to between 0.044 and 0.061, and from one allocated byte per byte to none.
+A later run of the whole `benchmarks/links/measure`, with one copy for warm-up and at half the rate on the busy machine, had 29, 37 and 45 MB per CPU second, and a p99 of 69 ms beside the limited copy against 17 alone.
+It promoted and reversed 3,000 partitions in 4.0 s each.
+
+| Of 19 s for 1 GB | Seconds | Limit, estimated from one broker's `perf` profile |
+|---|---|---|
+| Shards and writers of large batches | 8.3 | 2.8 s for zstd, once; about 1.7 s to replicate and write 0.6 GB three times |
+| JIT compiler | 4 | None in a long copy |
+| Tail objects, uploads and others | 5.8 | About 0.5 s to send 0.6 GB twice |
+| The link | 0.9 | 0.5 s: the socket, one copy to the heap, and two checksums |
+
+So the limit is about 5.5 s, or 180 MB per CPU second, and **the target of 100 is missed by a factor of two**. A link without any cost would reach 55. Before the slices, nearly half of its thread's samples were the kernel's zeroing of new pages.
+The rest needs a cheaper write path, or an import that writes segment objects without replicas. That would need a second way to commit segments and their transaction footers, and was not tried.
 
 ## Mistakes
 
