@@ -3,16 +3,16 @@
 ## The limit, and the profile
 
 Microseconds of the three brokers for one record of 1 KB. The limit is counted from parts: socket copies at 0.35 ns per byte, which is an estimate from profiles, and zstd 1 at 2.1 ns to compress and 0.83 to decode.
-The measured values are thread times on an otherwise idle machine, at the highest rate that was carried without a backlog.
+The measured values are thread times on an otherwise idle machine, in one step each. "After" had commit intervals of 3 ms, and priorities between the old and the final ones.
 
 | Part | How the limit is counted | Limit | `large-batch` before, at 170,000 | After, at 240,000 | `batching-fleet` after, at 120,000 |
 |---|---|---|---|---|---|
 | Client sockets and validation | One receive, and a checksum. For `batching-fleet`, 11 to 19 for a request | 0.5 | 1.3 | 1.1 | 17.9 |
-| Shards | Three copies into the cache, three sends and two receives | 2.2 | 8.8 | 7.1 | 11.4 |
+| Shards | Three copies into the cache, three sends and two receives | 2.2 | 8.6 | 7.1 | 11.4 |
 | WAL | Three direct writes, every 2 ms | 0.4 | 1.1 | 0.9 | 0.9 |
 | Segment files | One compression, one decoding as a check, three writes | 3.2 | 5.9 | 6.1 | 6.6 |
-| Tail objects | Nothing, if the same compression served both | 0 | 4.6 | 4.3 | 5.3 |
-| Store client and uploads | Two sends of a quarter, and one read | 0.3 | 2.4 | 0.9 | 1.3 |
+| Tail objects | Nothing, if the same compression served both | 0 | 4.5 | 4.3 | 5.3 |
+| Store client and uploads | Two sends of a quarter, and one read | 0.3 | 2.3 | 0.9 | 1.3 |
 | JIT compiler, after one to two minutes, and the rest | | 0 | 3.2 | 1.0 | 2.5 |
 | **All** | | **6.6** | **27** | **21.5** | **46** |
 
@@ -44,7 +44,7 @@ best of three. Cells have ns per byte, and the ratio.
 | A trained dictionary of 2 KiB, in a run in which separate frames took 2.1, 1.6 and 1.5 | 2.6; 4.22 | 2.6; 4.32 | 2.8; 4.32 | | No faster above 3 KiB |
 | Level -1 for tail objects | 2.1; 2.63 | 1.8; 2.84 | 1.5; 2.88 | | Built; see below |
 
-**Level -1** saved 0.13 to 0.2 cores in brokers, and lowered the p99 by 1 to 13 ms in four of five pairs; in the fifth, the broker fell behind. But tail objects grow by 40%, repetitions multiply that, and a limited store then takes that much less ingest. It was not adopted.
+**Level -1** saved 0.13 to 0.2 cores in brokers, and lowered the p99 by 1 to 19 ms in five of seven pairs of steps; the other two were much worse. But tail objects grow by 40%, repetitions multiply that, and a limited store then takes that much less ingest. It was not adopted.
 
 **Wrong guess:** that small frames cost twice as much per byte as large ones. In the microbenchmark the difference is 10 to 40%. The tail encoder's 4 to 5 ns in a broker probably come from cold caches.
 
