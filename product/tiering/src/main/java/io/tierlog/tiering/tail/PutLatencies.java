@@ -11,8 +11,11 @@ final class PutLatencies {
 
     private static final double MIN_OVERTAKE_PROBABILITY = 0.1;
 
-    /** What a repeated byte adds to a PUT, at 80 MB/s. */
-    private static final int TRANSFER_NANOS_PER_BYTE = 12;
+    /**
+     * A repetition of this size must be certain to overtake, and a smaller one likely in proportion. Repeated bytes delay their
+     * object and fill the window, which limits the rate of the stream (journal/other-inputs.md).
+     */
+    private static final double CERTAIN_OVERTAKE_BYTES = 8 << 20;
 
     private final long[] durationsNanos = new long[SAMPLE_COUNT];
     private long[] sortedNanos = new long[0];
@@ -55,7 +58,8 @@ final class PutLatencies {
     /** Returns whether a median PUT that starts now may well end before one that has run for {@code ageNanos}, or that is slower than any sample.
      * The more {@code repeatedBytes} that costs, the likelier it must be. */
     boolean mayOvertake(long ageNanos, long repeatedBytes) {
-        return countSamplesAbove(ageNanos + getQuantileNanos(0.5) + repeatedBytes * TRANSFER_NANOS_PER_BYTE) >= MIN_OVERTAKE_PROBABILITY * countSamplesAbove(ageNanos);
+        double minProbability = Math.clamp(repeatedBytes / CERTAIN_OVERTAKE_BYTES, MIN_OVERTAKE_PROBABILITY, 1);
+        return countSamplesAbove(ageNanos + getQuantileNanos(0.5)) >= minProbability * countSamplesAbove(ageNanos);
     }
 
     private long getQuantileNanos(double quantile) {

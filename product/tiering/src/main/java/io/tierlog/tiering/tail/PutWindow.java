@@ -26,8 +26,6 @@ final class PutWindow {
     /** More gain almost nothing, and fewer leave a PUT of one second uncovered more often (journal/pipelined-tail-stream.md). */
     private static final int MAX_REPEATED_KEY_COUNT = 3;
 
-    private static final int MAX_REPEATED_BYTES = 1536 << 10;
-
     /** One key and its object. */
     static final class Write {
         private final TailPosition position;
@@ -154,7 +152,7 @@ final class PutWindow {
         for (int index = writes.size() - 1; index >= Math.max(0, writes.size() - MAX_REPEATED_KEY_COUNT); index--) {
             Write write = writes.get(index);
             repeatedBytes += write.blockBytes;
-            if (repeatedBytes > MAX_REPEATED_BYTES || !write.isRepeatable || !latencies.hasDistribution() || blockBytes + repeatedBytes >= getFreeBytes()) {
+            if (!write.isRepeatable || !latencies.hasDistribution() || blockBytes + repeatedBytes >= getFreeBytes()) {
                 break;
             }
             if (!write.isStored
@@ -168,7 +166,7 @@ final class PutWindow {
         return new NextObject(
                 new TailPosition(confirmedSequence, confirmedSequence + firstIndex, confirmedSequence + writes.size()),
                 blockBytes,
-                blockBytes <= Math.min(MAX_REPEATED_BYTES, maxMemoryBytes / 4),
+                blockBytes <= maxMemoryBytes / 4,
                 isAwaited);
     }
 
@@ -206,7 +204,7 @@ final class PutWindow {
     @Nullable
     Attempt startDueAttempt(boolean hedgesEarly, long nowNanos) {
         for (Write write : writes) {
-            if ((hedgesEarly || !write.isRepeatable)
+            if (hedgesEarly
                     && write.earlyHedgeNanos <= nowNanos
                     && !scheduler.admitsRedundantBytes(write.sizeBytes, nowNanos)) {
                 write.earlyHedgeNanos = Long.MAX_VALUE;
@@ -317,7 +315,7 @@ final class PutWindow {
         }
         return Math.min(
                 isOldest || write.runningAttemptCount == 0 ? write.nextAttemptNanos : Long.MAX_VALUE,
-                hedgesEarly || !write.isRepeatable ? write.earlyHedgeNanos : Long.MAX_VALUE);
+                hedgesEarly ? write.earlyHedgeNanos : Long.MAX_VALUE);
     }
 
     private Attempt startAttempt(Write write, long nowNanos) {
