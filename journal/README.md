@@ -117,7 +117,7 @@ Each file records one design decision or measurement: the problem, every option 
 - [measurements-0.1.0](measurements-0.1.0.md): Every run behind the figures of 0.1.0.
 - [measurements-after-0.1.0](measurements-after-0.1.0.md): Devices, transactions, a slow broker and separate machines.
 - [ingest-rates](ingest-rates.md): Ingest against 0.1.0 and Kafka. Its first section needs thread-layout, which is **not in the product**.
-- [other-inputs](other-inputs.md): Replay, lagging consumers and other loads against 0.1.0.
+- [other-inputs](other-inputs.md): Loads beside the main workloads against earlier releases, repeated tail blocks at high rates, and one compression for both followers.
 - [latency-targets](latency-targets.md): The 50 ms target under rebuilds and bursts.
 - [bursts-and-overload](bursts-and-overload.md): Bursts, overload and a cold JVM.
 - [rebuild-rate](rebuild-rate.md): The pacer tolerates jitter, and a rebuild gets stored blocks.

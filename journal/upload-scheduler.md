@@ -62,7 +62,7 @@ Segments now share that budget, and its thresholds must be so high that false al
 | Objects of at most 40 ms of the recent rate after any queue | No gain at 120%, and worse on the correlated store. It did not break up the bursts of producers whose five requests are confirmed together |
 | A size limit in compressed bytes, applied to uncompressed batches and divided among the shards | A healthy store's consumer p99 rose from 43 ms to between 350 and 690 at 90,000 records/s. The model had one shard and no compression |
 | Admitting a request at its timeout, with a throttle time that grows with its client's share | With 40 heavy clients, requests took 45 to 87 s: all clients resumed together |
-| Counting every wait for an earlier key as a queue, and pauses of up to 100 s | At full size, one of twelve store servers stalled for 20 s. 26 brokers cut their tails to between 2.5 and 9 of 33 MB/s, and gateways then paused for up to 100 s. Overtaken keys no longer count, and a pause is at most a quarter of the limit's duration. In virtual time, the tail is then paced for 5% of such a stall instead of 32% |
+| Counting every wait for an earlier key as a queue, and pauses of up to 100 s | At full size, one of twelve store servers stalled for 20 s. 26 brokers cut their tails to between 2.5 and 9 of 33 MB/s, and gateways then paused for up to 100 s. Overtaken keys no longer count, and a pause is at most a quarter of the limit's duration. In virtual time, the tail is then paced for 5% of such a stall instead of 32%, with one seed; [others were worse](other-inputs.md#repeated-blocks-at-high-rates) |
 | Pausing clients whenever the queue is long | Four clients left the store idle: 14% acknowledged at a limit of 30%. Pauses now need six waiting clients |
 
 ## Uploading less
