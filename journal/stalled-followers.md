@@ -47,6 +47,8 @@ A lag counts only while the leader and another follower are ahead, and in checks
   shards found 149 stalls in 50 s, where the 12 injected pauses explain 24. The timeout now follows every twentieth tick, and doubles after a stall that ends within four timeouts. At load 90, and three quarters of the rate, that gave 57 stalls,
   and partitions had two members for 1.7% of the time. At load 180 it was 34 stalls and 0.9%.
 - In the simulator, with random pauses of 8 ms on all brokers, one partition had 4 to 10 ISR changes a minute, against 48 to 63 with a fixed timeout of 12 ms (12 seeds each).
+- **Wrong guess: that one timeout per shard suffices.** It also adapted to one follower with frequent stalls, which is the machine to avoid. With WAL stalls of 30 ms, five times a second on one follower, 4 to 15 of 600 intervals of 50 ms
+  ended with an uncommitted earlier record. A follower's own lags now at most double its timeout, which gave 0 or 1, for 19 to 25 ISR changes in 30 s instead of 6 to 10. With pauses on all brokers there were still 2 to 8 a minute.
 - Admissions that were sent at once gave many records of one partition, because each partition catches up at another time.
 - A budget of 1,000 removals per second bounds the rest. A shard may overdraw it within one stall, since a partial removal helps no producer.
 

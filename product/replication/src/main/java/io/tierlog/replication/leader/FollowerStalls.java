@@ -24,6 +24,9 @@ final class FollowerStalls {
     /** A stall that ends within this multiple of the limit was hardly worth a removal, and doubles the limit. */
     private static final int SHORT_STALL_RATIO = 4;
 
+    /** A follower's own lags raise its limit to at most this multiple of the limit that the other followers alone would have. */
+    private static final int OUTLIER_RATIO = 2;
+
     /** A follower that is behind in one partition only is kept out of the others for no longer than this. */
     private static final int MAX_STALL_CHECKS = 125;
 
@@ -46,6 +49,14 @@ final class FollowerStalls {
         int stallChecks;
         double rejoinDelayTicks;
         int remainingDelayTicks;
+        int maxLagInTick;
+
+        /** Adapts like the shard's limit, but without the lags of this broker. */
+        double peerLimitChecks;
+
+        BrokerState(double peerLimitChecks) {
+            this.peerLimitChecks = peerLimitChecks;
+        }
     }
 
     private final Map<Integer, BrokerState> statesByBrokerId = new TreeMap<>();
@@ -53,7 +64,6 @@ final class FollowerStalls {
     private double removalBudget;
     private long stallCount;
     private boolean measuredInTick;
-    private boolean longLagInTick;
 
     FollowerStalls(long initialLimitChecks) {
         limitChecks = initialLimitChecks;
@@ -62,13 +72,17 @@ final class FollowerStalls {
     /** Records that {@code follower} has lacked {@code awaitedOffset} for {@code lagChecks}, although other replicas had it. */
     void recordLag(FollowerProgress follower, long awaitedOffset, int lagChecks) {
         measuredInTick = true;
-        if (2 * lagChecks < limitChecks || isStalled(follower.getBrokerId())) {
+        if (lagChecks == 0) {
             return;
         }
-        longLagInTick = true;
+        BrokerState state = statesByBrokerId.computeIfAbsent(follower.getBrokerId(), _ -> new BrokerState(limitChecks));
+        if (state.stalledProgress != null) {
+            return;
+        }
+        state.maxLagInTick = Math.max(state.maxLagInTick, lagChecks);
         // A stall may overdraw the budget, since producers wait for as long as the follower is in any ISR of theirs.
-        if (lagChecks >= Math.round(limitChecks) && removalBudget > 0) {
-            BrokerState state = statesByBrokerId.computeIfAbsent(follower.getBrokerId(), _ -> new BrokerState());
+        if (lagChecks >= Math.round(Math.min(limitChecks, OUTLIER_RATIO * state.peerLimitChecks))
+                && removalBudget > 0) {
             state.stalledProgress = follower;
             state.awaitedOffset = awaitedOffset;
             state.stallChecks = lagChecks;
@@ -97,7 +111,9 @@ final class FollowerStalls {
             }
             if (progress.getSyncedOffset() >= state.awaitedOffset) {
                 state.stalledProgress = null;
-                scaleLimit(state.stallChecks < SHORT_STALL_RATIO * limitChecks ? 2 : 1);
+                if (state.stallChecks < SHORT_STALL_RATIO * limitChecks) {
+                    limitChecks = scaleLimit(limitChecks, 2);
+                }
             } else if (progress.getLink() == null || state.stallChecks++ > MAX_STALL_CHECKS) {
                 state.stalledProgress = null;
             } else {
@@ -120,10 +136,9 @@ final class FollowerStalls {
 
     void onTick(int clusterShardCount) {
         if (measuredInTick) {
-            scaleLimit(longLagInTick ? LIMIT_INCREASE : LIMIT_DECREASE);
+            adaptLimits();
         }
         measuredInTick = false;
-        longLagInTick = false;
         double removalsPerTick = CLUSTER_REMOVALS_PER_TICK / clusterShardCount;
         removalBudget = Math.min(removalBudget + removalsPerTick, BUDGET_CAPACITY_TICKS * removalsPerTick);
         for (BrokerState state : statesByBrokerId.values()) {
@@ -132,10 +147,28 @@ final class FollowerStalls {
                 state.rejoinDelayTicks *= REJOIN_DELAY_DECREASE;
             }
         }
-        statesByBrokerId.values().removeIf(state -> state.rejoinDelayTicks < 0.5);
     }
 
-    private void scaleLimit(double factor) {
-        limitChecks = Math.clamp(limitChecks * factor, MIN_LIMIT_CHECKS, MAX_LIMIT_CHECKS);
+    private void adaptLimits() {
+        int longestLag = 0;
+        int secondLongestLag = 0;
+        for (BrokerState state : statesByBrokerId.values()) {
+            secondLongestLag = Math.max(secondLongestLag, Math.min(longestLag, state.maxLagInTick));
+            longestLag = Math.max(longestLag, state.maxLagInTick);
+        }
+        limitChecks = adaptLimit(limitChecks, longestLag);
+        for (BrokerState state : statesByBrokerId.values()) {
+            state.peerLimitChecks =
+                    adaptLimit(state.peerLimitChecks, state.maxLagInTick == longestLag ? secondLongestLag : longestLag);
+            state.maxLagInTick = 0;
+        }
+    }
+
+    private static double adaptLimit(double checks, int lagChecks) {
+        return scaleLimit(checks, 2 * lagChecks >= checks ? LIMIT_INCREASE : LIMIT_DECREASE);
+    }
+
+    private static double scaleLimit(double checks, double factor) {
+        return Math.clamp(checks * factor, MIN_LIMIT_CHECKS, MAX_LIMIT_CHECKS);
     }
 }

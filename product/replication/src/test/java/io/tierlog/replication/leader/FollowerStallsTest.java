@@ -14,9 +14,22 @@ class FollowerStallsTest {
     private int clusterShardCount = 1;
 
     @Test
-    void raisesTheLimitAboveFrequentLags() {
+    void raisesTheLimitAtMostTwofoldForTheLagsOfOneFollower() {
         runTicks(1);
         IntStream.range(0, 100).forEach(_ -> {
+            lagFollower(10);
+            runTicks(5);
+        });
+
+        assertThat(lagFollower(5)).isFalse();
+        assertThat(lagFollower(6)).isTrue();
+    }
+
+    @Test
+    void raisesTheLimitAboveTheFrequentLagsOfAllFollowers() {
+        runTicks(1);
+        IntStream.range(0, 100).forEach(_ -> {
+            lagFollower(new FollowerProgress(FOLLOWER_ID + 1), 10);
             lagFollower(10);
             runTicks(5);
         });
@@ -66,15 +79,19 @@ class FollowerStallsTest {
                 .isBetween(100L, 125L);
     }
 
-    /** Lets the follower lag for {@code checkCount} checks and then catch up, and returns whether that was a stall. */
     private boolean lagFollower(int checkCount) {
+        return lagFollower(follower, checkCount);
+    }
+
+    /** Lets a follower lag for {@code checkCount} checks and then catch up, and returns whether that was a stall. */
+    private boolean lagFollower(FollowerProgress progress, int checkCount) {
         long stallCount = stalls.getStallCount();
-        follower.setLink(new CommitStateTest.FakeLink());
+        progress.setLink(new CommitStateTest.FakeLink());
         for (int lagChecks = 1; lagChecks <= checkCount; lagChecks++) {
-            stalls.recordLag(follower, 1, lagChecks);
+            stalls.recordLag(progress, 1, lagChecks);
             stalls.updateStalls();
         }
-        follower.setSyncedOffset(1);
+        progress.setSyncedOffset(1);
         stalls.updateStalls();
         return stalls.getStallCount() > stallCount;
     }

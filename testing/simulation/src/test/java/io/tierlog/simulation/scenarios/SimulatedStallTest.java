@@ -94,7 +94,8 @@ class SimulatedStallTest extends SimulatedScenarioFixture {
         startWithLowestTimeout();
         producer.startProducing(Duration.ofMillis(20));
         long endNanos = simulation.getNowNanos() + Duration.ofSeconds(65).toNanos();
-        cluster.getBrokers().forEach(broker -> pauseRandomly(broker, endNanos));
+        cluster.getBrokers()
+                .forEach(broker -> interruptRandomly(broker.getNode()::pause, broker.getNode()::resume, 8, endNanos));
         simulation.runFor(Duration.ofSeconds(5));
         int partitionEpoch = getState().partitionEpoch();
 
@@ -102,6 +103,25 @@ class SimulatedStallTest extends SimulatedScenarioFixture {
 
         assertThat(getState().partitionEpoch() - partitionEpoch).isLessThanOrEqualTo(20);
         simulation.runUntil(() -> getState().isr().size() == 3, Duration.ofSeconds(1));
+    }
+
+    /** The probes of a demotion do not see these stalls, of 30 ms on average and about five times a second. */
+    @RepeatedTest(3)
+    void doesNotAdaptToTheFrequentStallsOfOneFollower() {
+        startWithLowestTimeout();
+        producer.startProducing(Duration.ofMillis(20));
+        long endNanos = simulation.getNowNanos() + Duration.ofSeconds(30).toNanos();
+        interruptRandomly(() -> stallWal(firstFollower), firstFollower.getNode()::resumeWorkers, 30, endNanos);
+
+        int slowCount = 0;
+        while (simulation.getNowNanos() < endNanos) {
+            long endOffset = getLog(leader).getEndOffset();
+            simulation.runFor(MAX_COMMIT_DELAY);
+            slowCount += getLog(leader).getHighWatermark() < endOffset ? 1 : 0;
+        }
+
+        assertThat(slowCount).isLessThanOrEqualTo(3);
+        simulation.runUntil(() -> isIsrMember(firstFollower), Duration.ofSeconds(4));
     }
 
     private void startWithLowestTimeout() {
@@ -115,12 +135,14 @@ class SimulatedStallTest extends SimulatedScenarioFixture {
         simulation.runUntil(() -> getLog(leader).getHighWatermark() > endOffset, MAX_COMMIT_DELAY);
     }
 
-    private void pauseRandomly(SimulatedBroker broker, long endNanos) {
+    /** Runs {@code start} and {@code end} repeatedly, {@code meanMs} apart, with five times as long between the interruptions. */
+    private void interruptRandomly(Runnable start, Runnable end, int meanMs, long endNanos) {
         if (simulation.getNowNanos() < endNanos) {
-            Duration pause = drawDuration(8);
-            broker.getNode().pause();
-            simulation.schedule(pause, broker.getNode()::resume);
-            simulation.schedule(pause.plus(drawDuration(40)), () -> pauseRandomly(broker, endNanos));
+            Duration duration = drawDuration(meanMs);
+            start.run();
+            simulation.schedule(duration, end);
+            simulation.schedule(
+                    duration.plus(drawDuration(5 * meanMs)), () -> interruptRandomly(start, end, meanMs, endNanos));
         }
     }
 
