@@ -50,6 +50,7 @@ A lag counts only while the leader and another follower are ahead, and in checks
 - **Wrong guess: that one timeout per shard suffices.** It also adapted to one follower with frequent stalls, which is the machine to avoid. With WAL stalls of 30 ms, five times a second on one follower, 4 to 15 of 600 intervals of 50 ms
   ended with an uncommitted earlier record. A follower's own lags now at most double its timeout, which gave 0 or 1, for 19 to 25 ISR changes in 30 s instead of 6 to 10. With pauses on all brokers there were still 2 to 8 a minute.
 - Admissions that were sent at once gave many records of one partition, because each partition catches up at another time.
+- With that rule and no fault, the same six brokers at load 120 had 70 stalls in a minute, and 28 removals a second. Partitions had two members for 1.7% of the time and at most 3.2 s at once, and all ISRs were complete at the end.
 - A budget of 1,000 removals per second bounds the rest. A shard may overdraw it within one stall, since a partial removal helps no producer.
 
 ## What it replaces
