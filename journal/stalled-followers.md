@@ -39,6 +39,18 @@ C's record keeps the ISR at its minimum size or above. A restore counts at most 
 **Not built: a flag for the pair**, from which every reader derives the ISR. It would make the record and its application constant. But each election, each status and each check of a stop would have to apply it,
 and one that did not could elect a log without committed records. C's record lists its partitions, so the image has ordinary states, and a partition epoch still proves a proposal's outcome.
 
+## `moving-pause` on a quiet machine
+
+One run of 48 s each, before a follower's own lags were limited to doubling its timeout. The two builds differ by other changes too.
+
+| | p99 per 10 s, ms | Replication stage, p50 / p99, ms | Controllers, CPU-s/GB |
+|---|---|---|---|
+| Before | 152, 162, 179, 172, 171 | 2.2 / 14 | 14.7 |
+| C | 64, 36, 59, 40, 37 | 3.4 / 7.7 | 13.3 |
+
+**Two of five intervals miss 50 ms.** The third has three pauses instead of two, so the paused leaders alone delay about 0.8% of its records. The first has the first use of the new request and record.
+Neither explanation was tested, and the cause of the higher median of the replication stage was not determined. A and B ran on real processes only on an overloaded machine, where no latency could be compared.
+
 ## No storm of changes
 
 A lag counts only while the leader and another follower are ahead, and in checks of the leader's own loop, so neither a slow leader nor a load that delays both followers removes one.
