@@ -84,7 +84,7 @@ Each file records one design decision or measurement: the problem, every option 
 - [reply-pacing](reply-pacing.md): Produce responses are paced; writes pass other requests, and offset commits are coalesced.
 - [interval-polling](interval-polling.md): A busy connection loop polls at intervals, on its own half of the CPUs.
 - [thread-layout](thread-layout.md): Shards get CPUs of their own. **Not in the product**, which has the layout of interval-polling.
-- [thread-priorities](thread-priorities.md): The shards go first, then the tail, the compiler, segment writes and cold reads.
+- [thread-priorities](thread-priorities.md): The shards go first, then the tail, then segment writes and the compiler, and last cold reads.
 - [slow-clients](slow-clients.md): Memory budgets belong to the process, and a slow client that makes progress finishes.
 - [large-requests](large-requests.md): Expensive requests are limited by their entries, and run on background loops.
 - [fetch-memory](fetch-memory.md): A response's memory is reserved before it is filled.

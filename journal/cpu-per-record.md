@@ -3,7 +3,7 @@
 ## The limit, and the profile
 
 Microseconds of the three brokers for one record of 1 KB. The limit is counted from parts: socket copies at 0.35 ns per byte, which is an estimate from profiles, and zstd 1 at 2.1 ns to compress and 0.83 to decode.
-The measured values are thread times on an otherwise idle machine, in one step each. "After" had commit intervals of 3 ms, and priorities between the old and the final ones.
+The measured values are thread times on an otherwise idle machine, in one step each. "After" had commit intervals of 3 ms, and nearly the final priorities.
 
 | Part | How the limit is counted | Limit | `large-batch` before, at 170,000 | After, at 240,000 | `batching-fleet` after, at 120,000 |
 |---|---|---|---|---|---|

@@ -23,6 +23,8 @@ One screening run of each build on an otherwise idle machine, with steps of thre
 
 The last two columns also had longer commit intervals. The run at nice 6 had slow PUTs too, with a p99 of 130 to 270 ms, so it does not isolate the priority.
 
-- **Three threads at the priority of one are worse for the shard**, which waited for 0.8 to 0.9 cores. They now have nice +13.
+- **Three threads at the priority of one are worse for the shard**, which waited for 0.8 to 0.9 cores. They now have nice +9.
+- **Nice +13, below the compiler, starved them.** In one run of `batching-fleet` at 90,000, 100,000 and 110,000 records/s, they took 0.84 to 1.01 cores, and the p99 was 274, 86 and 194 ms instead of 64, 78 and 68.
+  `large-batch` gained nothing: 74 ms at 220,000 and 70 at 240,000.
 - **The slack is divided.** An earlier flush makes smaller blocks, and those under 85 KiB are compressed again at the upload. So the leader's limit fell only from 3/4 to 5/8, and the follower's rose from 5/4 to 3/2. That gives about the same slack as the measured variant.
 - **Not built: a follower stores late batches uncompressed.** It would end the feedback wholly, but writes four times the bytes just when the disk may be the cause.

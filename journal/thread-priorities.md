@@ -53,8 +53,8 @@ Cells have the consumers' p99, the p99 of the replication stage in ms, and the c
 - **Affinity lost.** It gives the shortest waits, but a stall then confines the writes that bypass the WAL to one CPU, and the broker took seconds to recover.
 - **Less inlining** (`FreqInlineSize=100`, `InlineSmallCode=1000`, `MaxInlineLevel=9`) halves the compiler's time in the first minute, but the shards then take about 10% more for good. It was not adopted.
 
-A process cannot raise a priority without privileges, so the others are lowered: the tail encoder by 5, the compiler by 9, [segment writes](segment-writers.md) by 13 and cold work by 15. The JVM has no option for its
-compiler threads that works without a warning, so a broker finds them in `/proc` after its start. With three segment writers, at 100,000 records/s of `batching-fleet`, the values 4, 9, 9 and 12 gave 78; 27; 0.63 against 76; 42; 0.82, and in the first minute
-64 against 88 ms. The final values were not isolated.
+A process cannot raise a priority without privileges, so the others are lowered: the tail encoder by 5, the compiler and [segment writes](segment-writers.md) by 9, and cold work by 12. The JVM has no option for its
+compiler threads that works without a warning, so a broker finds them in `/proc` after its start. With three segment writers, at 100,000 records/s of `batching-fleet`, nearly these values gave 78; 27; 0.63 against 76; 42; 0.82, and in the first minute
+64 against 88 ms.
 
 **The price** is the safepoint above: if another process saturates the same CPUs in the same scheduling group, a pause can last several tens of milliseconds. That was not measured again.

@@ -210,8 +210,8 @@ class SystemEnvironmentTest extends EnvironmentContract {
                         baseValue,
                         Math.min(19, baseValue + 5),
                         Math.min(19, baseValue + 6),
-                        Math.min(19, baseValue + 13),
-                        Math.min(19, baseValue + 15));
+                        Math.min(19, baseValue + 9),
+                        Math.min(19, baseValue + 12));
     }
 
     @Override

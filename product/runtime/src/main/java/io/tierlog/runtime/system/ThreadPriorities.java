@@ -42,14 +42,14 @@ public final class ThreadPriorities {
     private static final int COMPUTATION_NICE_INCREMENT = 5;
 
     private static final int BACKGROUND_NICE_INCREMENT = 6;
-    private static final int COMPILER_NICE_INCREMENT = 9;
-    private static final int BULK_NICE_INCREMENT = 13;
+
+    private static final int BULK_NICE_INCREMENT = 9;
 
     /**
-     * About a thirtieth of a live thread's share. Less (nice 19 or SCHED_IDLE) inverts priorities: a safepoint waits for every
+     * About a fifteenth of a live thread's share. Less (nice 19 or SCHED_IDLE) inverts priorities: a safepoint waits for every
      * preempted Java thread.
      */
-    private static final int COLD_NICE_INCREMENT = 15;
+    private static final int COLD_NICE_INCREMENT = 12;
 
     /** Since Linux 6.12, a thread that wakes up preempts one with a longer time slice. Earlier kernels ignore it. */
     private static final long LIVE_WORKER_TIME_SLICE_NANOS = 100_000;
@@ -86,7 +86,7 @@ public final class ThreadPriorities {
                 if (COMPILER_THREAD_NAME
                         .matcher(Files.readString(thread.toPath().resolve("comm"), StandardCharsets.ISO_8859_1))
                         .matches()) {
-                    setAttributes(Long.parseLong(thread.getName()), COMPILER_NICE_INCREMENT, DEFAULT_TIME_SLICE);
+                    setAttributes(Long.parseLong(thread.getName()), BULK_NICE_INCREMENT, DEFAULT_TIME_SLICE);
                 }
             } catch (IOException _) {
                 // The thread has ended.
