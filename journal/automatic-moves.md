@@ -40,7 +40,10 @@ replica of a cluster with fewer racks than replicas; it now first asks whether a
 The tester's case ends with 6 to 10 of the 48 active leaders on each broker.
 
 Growing from 3 to 6 brokers under 3,000 records/s on 200 partitions, the moves began 26 s after the new brokers served, and took 50 s. The new brokers then stored 1.5 MiB/s and the old ones 1.6, and every record was verified.
-The machine had a load average of 134, so the live p99 of 45 to 356 ms per 10 s says nothing about the moves.
+After the kill of one of six brokers under the same load, with a delay of 20 s, its 99 partitions had three replicas again after 75 s, also verified.
+
+**Whether the live p99 stays under 50 ms is not known.** Each case ran once, at a load average of 120 to 135 on 32 CPUs. The p99 per 10 s was 25 to 107 ms before the first case's moves and 139 to 356 during them;
+in the second case it was over 300 ms before the kill. So the rate of 1% per second rests on an estimate: a new epoch that delays a partition for 300 ms then delays 0.3% of the records.
 
 Half of the simulator's seeds have delays of 0.5 and 1 s. Of the first 30 of them with five brokers, 15 made automatic moves. `MoveCheck` compares each one with the brokers' states.
 Seeds 0 to 599 passed, and no check had to change.

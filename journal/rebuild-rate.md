@@ -36,3 +36,9 @@ sends the chunks that an upload would copy, as the existing block message. Small
 | No pacer and no blocks | 6.9, 10.2 | 151, 102 | 4.9, 8.3 | 20, 24 |
 
 The start of the process, 5 to 11 s here, comes on top. Blocks with the old pacer were not measured, and neither was the full size.
+
+## What remains
+
+The streams still wait for the pacer during about 80% of the copy. Two of the three runs without it had the lowest live p99 of all, 23 and 48 ms, and the third had 598. A possible cause is that the follower
+then joins the ISRs only when the copy and most of the compilation have ended. That suggests no pacing while no commit waits for the follower. It was not built: the leader's link would then have no
+protection, and loopback cannot show that cost. The [warm-up](warm-up.md) is unchanged, and no run here shows that a cold JVM delays no live record.
