@@ -74,4 +74,5 @@ Demotion stays: only it moves leaderships, and the timeout adapts to a constant 
 
 ## History check
 
-`MOVING_PAUSES_AND_KILL` and `MOVING_PAUSES_AND_ERASE`, three times each on four brokers, showed no violation. The machine was overloaded, so the timeouts were high, and only some of the pauses caused a removal.
+Three runs of `MOVING_PAUSES_AND_KILL` and `MOVING_PAUSES_AND_ERASE`, each with three kills, three erased disks and 96 pauses on four brokers, showed no violation. The machine was overloaded, so the timeouts were high.
+In the second run the leaders logged removals in only 17 different seconds, those of the kills included. The pauses then grew from 200 to 400 ms, and the third run had removals in 44.

@@ -241,14 +241,15 @@ final class RandomFaults {
         for (int round = 0; round < 4; round++) {
             for (NodeName node : shuffleNodes(Kind.BROKER)) {
                 cluster.pauseNodes(node);
-                Thread.sleep(200);
+                // Below the lag limit of 500 ms, and above the stall timeout of a loaded machine.
+                Thread.sleep(400);
                 cluster.resumeNodes(node);
                 Thread.sleep(1_500);
             }
         }
         target.waitForRecovery();
         cluster.pauseNodes(pausedBroker);
-        Thread.sleep(random.nextLong(300));
+        Thread.sleep(random.nextLong(450));
         failure.runStep();
         cluster.resumeNodes(pausedBroker);
         target.startNodes(broker);
