@@ -32,9 +32,10 @@ public record BucketHeartbeat(List<Sample> samples) {
     /**
      * @param wallClockMs on the active controller
      * @param index the image at this index has every earlier change, except those that a restore finds by itself or does not need
+     * @param segmentIndex the image at this index has every earlier segment too. Their records may never have been in a tail object
      * @param streams every tail object that was stored before {@code wallClockMs} is below one of these ends, or trimmed at {@code index}
      */
-    public record Sample(long wallClockMs, long index, List<StreamEnd> streams) {}
+    public record Sample(long wallClockMs, long index, long segmentIndex, List<StreamEnd> streams) {}
 
     /** {@code endSequence} is exclusive. */
     public record StreamEnd(long streamId, long endSequence) {}

@@ -129,8 +129,7 @@ public final class BucketJobs {
                 publisher,
                 () -> new Backoff(Duration.ofMillis(20), Duration.ofMillis(200), environment.random()));
 
-        this.heartbeatWriter =
-                new HeartbeatWriter(environment.clock(), loop, store, host, generationCheck, publisher::getUrgentIndex);
+        this.heartbeatWriter = new HeartbeatWriter(environment.clock(), loop, store, host, generationCheck, publisher);
         this.placeholderSearch = new PlaceholderSearch(loop, store, host);
         this.abortedUploadSearch = new AbortedUploadSearch(loop, store, host, backoffFactory);
     }

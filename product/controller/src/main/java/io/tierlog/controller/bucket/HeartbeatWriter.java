@@ -15,7 +15,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.LongSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -34,7 +33,7 @@ final class HeartbeatWriter {
     private final ObjectStore store;
     private final BucketJobs.Host host;
     private final GenerationCheck generationCheck;
-    private final LongSupplier urgentIndexSupplier;
+    private final SnapshotPublisher publisher;
     private final Map<Long, Long> endSequencesByStreamId = new HashMap<>();
     private BucketHeartbeat heartbeat = BucketHeartbeat.EMPTY;
     private boolean failing;
@@ -45,13 +44,13 @@ final class HeartbeatWriter {
             ObjectStore store,
             BucketJobs.Host host,
             GenerationCheck generationCheck,
-            LongSupplier urgentIndexSupplier) {
+            SnapshotPublisher publisher) {
         this.clock = clock;
         this.loop = loop;
         this.store = store;
         this.host = host;
         this.generationCheck = generationCheck;
-        this.urgentIndexSupplier = urgentIndexSupplier;
+        this.publisher = publisher;
     }
 
     void start() {
@@ -110,8 +109,8 @@ final class HeartbeatWriter {
                 .filter(stream -> getEndSequence(stream) > stream.trimSequence())
                 .map(stream -> new BucketHeartbeat.StreamEnd(stream.streamId(), getEndSequence(stream)))
                 .toList();
-        heartbeat =
-                heartbeat.addSample(new BucketHeartbeat.Sample(wallClockMs, urgentIndexSupplier.getAsLong(), streams));
+        heartbeat = heartbeat.addSample(new BucketHeartbeat.Sample(
+                wallClockMs, publisher.getUrgentIndex(), publisher.getSegmentIndex(), streams));
         loop.handleCompletion(
                 store.putObject(
                         BucketHeartbeat.formatKey(image.clusterId(), image.generation()),

@@ -103,6 +103,7 @@ final class SnapshotPublisher {
     private long requiredIndex;
 
     private long urgentIndex;
+    private long segmentIndex;
 
     private final NavigableMap<Long, CompletableFuture<Void>> waitersByIndex = new TreeMap<>();
     private @Nullable String failure;
@@ -135,6 +136,7 @@ final class SnapshotPublisher {
     void start() {
         requiredIndex = host.getImage().position().index();
         urgentIndex = requiredIndex;
+        segmentIndex = requiredIndex;
         priority = Priority.IMMEDIATE;
         lastSnapshotNanos = clock.getMonotonicNanos();
         publishChanges();
@@ -151,6 +153,11 @@ final class SnapshotPublisher {
     /** Returns the index of the last change that is published within about a second. */
     long getUrgentIndex() {
         return urgentIndex;
+    }
+
+    /** Returns an index that includes the last commit of a segment, and is published within the snapshot interval. */
+    long getSegmentIndex() {
+        return segmentIndex;
     }
 
     List<SnapshotId> getSnapshots() {
@@ -209,6 +216,9 @@ final class SnapshotPublisher {
         lastSeenNextDeletionId = nextDeletionId;
         for (MetadataRecord record : records) {
             newPriority = Collections.max(List.of(newPriority, classifyRecord(record)));
+            if (record instanceof MetadataRecord.SegmentCommitted) {
+                segmentIndex = host.getImage().position().index();
+            }
         }
         if (newPriority == Priority.IMMEDIATE) {
             requiredIndex = host.getImage().position().index();

@@ -15,11 +15,12 @@ import io.tierlog.objectstore.ObjectStore;
 import io.tierlog.objectstore.ObjectStore.ObjectSummary;
 import io.tierlog.objectstore.ObjectStoreException;
 import java.io.IOException;
-import java.time.Duration;
 import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -30,17 +31,11 @@ import org.jspecify.annotations.Nullable;
  */
 public final class LagProbe {
     /**
-     * A deletion can overtake the metadata with its trim, and a deleted key looks like one that has not arrived. So a probe starts
-     * this long before the last sample. A hole in older keys has later objects above it, which show its offsets to a takeover.
-     */
-    private static final Duration FIRST_SEARCH_DISTANCE = Duration.ofMinutes(10);
-
-    /**
      * Times on the clock of the first site's active controller. Null means that no sample proves one.
      *
      * @param heartbeatTime that of the last sample, whether or not its objects have arrived
      * @param metadataTime the image has the changes before it
-     * @param completeTime the replica also has the tail objects that were stored before it
+     * @param completeTime the replica also has the tail objects that were stored before it, and the image lists the segments
      */
     public record Result(
             @Nullable Instant heartbeatTime,
@@ -52,7 +47,11 @@ public final class LagProbe {
     /** For each stream, the sequence below which the blocks of all keys have arrived or are trimmed. */
     private final Map<Long, Long> completeSequences = new HashMap<>();
 
-    private boolean started;
+    /**
+     * For each stream, the listed keys above its complete sequence. A deletion can overtake the metadata with its trim, and a key that
+     * was deleted before the first listing cannot be told from one that has not arrived.
+     */
+    private final Map<Long, NavigableSet<Long>> listedSequences = new HashMap<>();
 
     public LagProbe(ObjectStore store) {
         this.store = store;
@@ -68,7 +67,7 @@ public final class LagProbe {
     static @Nullable Instant findCompleteTime(
             ObjectStore store, MetadataImage image, Predicate<BucketHeartbeat.StreamEnd> hasArrived)
             throws IOException, InterruptedException {
-        return findTime(readHeartbeat(store, image), image, hasArrived);
+        return findCompleteTime(readHeartbeat(store, image), image, hasArrived);
     }
 
     /** {@code image} is the latest that the replica yields. */
@@ -78,14 +77,8 @@ public final class LagProbe {
             return new Result(null, null, null);
         }
         long heartbeatTimeMs = heartbeat.samples().getLast().wallClockMs();
-        if (!started) {
-            started = true;
-            heartbeat
-                    .findLastSample(sample -> heartbeatTimeMs - sample.wallClockMs() > FIRST_SEARCH_DISTANCE.toMillis())
-                    .ifPresent(sample ->
-                            sample.streams().forEach(end -> completeSequences.put(end.streamId(), end.endSequence())));
-        }
         completeSequences.keySet().retainAll(image.tail().streams().keySet());
+        listedSequences.keySet().retainAll(image.tail().streams().keySet());
         for (TailStream stream : image.tail().streams().values()) {
             long sequence = Math.max(stream.trimSequence(), completeSequences.getOrDefault(stream.streamId(), 0L));
             completeSequences.put(
@@ -98,7 +91,7 @@ public final class LagProbe {
         return new Result(
                 Instant.ofEpochMilli(heartbeatTimeMs),
                 findTime(heartbeat, image, _ -> true),
-                findTime(
+                findCompleteTime(
                         heartbeat,
                         image,
                         end -> completeSequences.getOrDefault(end.streamId(), Long.MAX_VALUE) >= end.endSequence()));
@@ -110,11 +103,19 @@ public final class LagProbe {
                 () -> new MetadataBucket(store).readHeartbeat(image.clusterId(), image.generation()));
     }
 
-    private static @Nullable Instant findTime(
+    private static @Nullable Instant findCompleteTime(
             BucketHeartbeat heartbeat, MetadataImage image, Predicate<BucketHeartbeat.StreamEnd> hasArrived) {
+        return findTime(
+                heartbeat,
+                image,
+                sample -> sample.segmentIndex() <= image.position().index()
+                        && sample.streams().stream().allMatch(hasArrived));
+    }
+
+    private static @Nullable Instant findTime(
+            BucketHeartbeat heartbeat, MetadataImage image, Predicate<BucketHeartbeat.Sample> filter) {
         return heartbeat
-                .findLastSample(sample -> sample.index() <= image.position().index()
-                        && sample.streams().stream().allMatch(hasArrived))
+                .findLastSample(sample -> sample.index() <= image.position().index() && filter.test(sample))
                 .map(sample -> Instant.ofEpochMilli(sample.wallClockMs()))
                 .orElse(null);
     }
@@ -123,20 +124,30 @@ public final class LagProbe {
     private long findCompleteSequence(TailKey firstKey) throws IOException, InterruptedException {
         List<ObjectSummary> objects = RetryingStore.retryCall(() ->
                 ObjectListings.listObjectsAfter(store, firstKey.formatStreamPrefix(), firstKey.formatPreviousKey()));
-        long completeSequence = firstKey.sequence();
+        NavigableSet<Long> listed = listedSequences.computeIfAbsent(firstKey.streamId(), _ -> new TreeSet<>());
+        objects.forEach(object -> listed.add(TailKey.parseSequence(object.key())));
+        long completeSequence = findUnlistedSequence(listed, firstKey.sequence());
         for (ObjectSummary object : objects) {
             long sequence = TailKey.parseSequence(object.key());
             if (sequence - completeSequence >= TailPosition.WINDOW_SIZE) {
                 break;
             }
-            if (sequence == completeSequence
-                    || (sequence > completeSequence
-                            && object.sizeBytes() > 0
-                            && RetryingStore.retryCall(() -> readFirstSequence(object)) <= completeSequence)) {
-                completeSequence = sequence + 1;
+            if (sequence > completeSequence
+                    && object.sizeBytes() > 0
+                    && RetryingStore.retryCall(() -> readFirstSequence(object)) <= completeSequence) {
+                completeSequence = findUnlistedSequence(listed, sequence);
             }
         }
+        listed.headSet(completeSequence).clear();
         return completeSequence;
+    }
+
+    private static long findUnlistedSequence(NavigableSet<Long> listed, long startSequence) {
+        long sequence = startSequence;
+        while (listed.contains(sequence)) {
+            sequence++;
+        }
+        return sequence;
     }
 
     /** An object that has been deleted since the listing repeats nothing. */

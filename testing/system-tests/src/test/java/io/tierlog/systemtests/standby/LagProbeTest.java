@@ -86,15 +86,36 @@ class LagProbeTest {
     }
 
     @Test
-    void doesNotCountAnOldKeyWhoseDeletionPrecedesItsTrim() throws Exception {
-        writeHeartbeat(createSample(100, IMAGE_INDEX, 1), createSample(1000, IMAGE_INDEX, 2));
+    void countsAMissingKeyOfAnyAge() throws Exception {
+        writeHeartbeat(
+                createSample(50, IMAGE_INDEX, 0),
+                createSample(100, IMAGE_INDEX, 1),
+                createSample(1000, IMAGE_INDEX, 2));
         writeTailObject(1, 1);
-        assertThat(probe.measureLag(IMAGE).completeTime()).isEqualTo(Instant.ofEpochSecond(1000));
+        assertThat(probe.measureLag(IMAGE).completeTime()).isEqualTo(Instant.ofEpochSecond(50));
+    }
+
+    @Test
+    void doesNotCountAListedKeyWhoseDeletionPrecedesItsTrim() throws Exception {
+        writeHeartbeat(createSample(100, IMAGE_INDEX, 3));
+        writeTailObject(1, 1);
+        writeTailObject(2, 2);
+        assertThat(probe.measureLag(IMAGE).completeTime()).isNull();
+
+        store.deleteObjects(List.of(new TailKey(IMAGE.clusterId(), STREAM, 1).formatKey()))
+                .join();
+        MetadataImage trimmedImage = IMAGE.applyEntry(
+                new MetadataPosition(1, IMAGE_INDEX + 1),
+                List.of(new MetadataRecord.TailStreamTrimmed(STREAM.streamId(), 1)));
+        assertThat(probe.measureLag(trimmedImage).completeTime()).isEqualTo(Instant.ofEpochSecond(100));
     }
 
     private static BucketHeartbeat.Sample createSample(long timeSeconds, long index, long endSequence) {
         return new BucketHeartbeat.Sample(
-                timeSeconds * 1000, index, List.of(new BucketHeartbeat.StreamEnd(STREAM.streamId(), endSequence)));
+                timeSeconds * 1000,
+                index,
+                index,
+                List.of(new BucketHeartbeat.StreamEnd(STREAM.streamId(), endSequence)));
     }
 
     private void writeHeartbeat(BucketHeartbeat.Sample... samples) {

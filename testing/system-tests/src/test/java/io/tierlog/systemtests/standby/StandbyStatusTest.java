@@ -8,6 +8,7 @@ import io.tierlog.systemtests.harness.TestClients;
 import io.tierlog.systemtests.harness.TestCluster;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.Test;
@@ -46,6 +47,30 @@ class StandbyStatusTest {
                 .containsPattern("events-0 +2 ")
                 .contains("0 offsets in 0 of 1 partitions", "A takeover loses at most");
         replica.assertNoWriteAndNoDamage();
+    }
+
+    /** A segment acknowledges records that no tail object has, and its commit is published only after 60 s. */
+    @Test
+    void reportsASegmentThatHasOvertakenTheTailObjects() throws Exception {
+        TestClients clients = cluster.start();
+        clients.createTopic(new NewTopic(PARTITION.topic(), 1, (short) 1).configs(Map.of("segment.ms", "1000")));
+        // This write completes the broker's check of the store.
+        clients.createTopic(new NewTopic("other", 1, (short) 1));
+        clients.produceValues(new TopicPartition("other", 0), List.of("arrived"));
+        ReplicaReaderFixture replica = ReplicaReaderFixture.start(cluster, Duration.ZERO, 1);
+        replica.replicator().withholdChanges(change -> change.key().startsWith("data/"));
+        cluster.refuseTailObjects();
+        clients.produceValues(PARTITION, List.of("withheld"));
+        long writeTimeMs = System.currentTimeMillis();
+        waitUntilMetricPasses(replica, "reader_metadata_age_seconds", writeTimeMs + 1000);
+
+        JsonNode status = replica.runStatus("--json").parseJson();
+        assertThat(status)
+                .satisfiesAnyOf(
+                        _ -> assertThat(status.get("completeTimeMs").asLong()).isLessThan(writeTimeMs),
+                        _ -> assertThat(status.at("/partitions/0/knownEndOffset")
+                                        .asLong())
+                                .isEqualTo(1));
     }
 
     /** Waits until the metric shows a time after {@code timeMs}. */
