@@ -2,7 +2,6 @@ package io.tierlog.systemtests.recovery;
 
 import static io.tierlog.systemtests.recovery.RecoveryData.createValues;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.tierlog.cli.cluster.NodeName;
@@ -11,9 +10,7 @@ import io.tierlog.systemtests.harness.TestClients;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.ExecutionException;
 import org.apache.kafka.clients.admin.NewTopic;
-import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.Test;
 
@@ -52,25 +49,5 @@ class StandbyFenceTest extends StandbyFixture {
         assertThat(secondSite.getClients().readValues(ORDERS)).isEqualTo(values);
         assertThat(secondSite.getClients().produceValues(ORDERS, List.of("new")))
                 .containsExactly(100 + (1L << 40));
-    }
-
-    private void assertNoAcknowledgement(TopicPartition... partitions) throws Exception {
-        try (var producer = firstSite
-                .getClients()
-                .createProducer(Map.of(
-                        "enable.idempotence",
-                        false,
-                        "max.block.ms",
-                        2000,
-                        "request.timeout.ms",
-                        2000,
-                        "delivery.timeout.ms",
-                        3000))) {
-            for (TopicPartition partition : partitions) {
-                assertThatThrownBy(() -> producer.send(new ProducerRecord<>(partition.topic(), "after the fence"))
-                                .get())
-                        .isInstanceOf(ExecutionException.class);
-            }
-        }
     }
 }

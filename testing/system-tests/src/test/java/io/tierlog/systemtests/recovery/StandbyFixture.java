@@ -1,5 +1,7 @@
 package io.tierlog.systemtests.recovery;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import io.tierlog.systemtests.harness.BucketReplicator;
 import io.tierlog.systemtests.harness.CommandResult;
@@ -10,6 +12,10 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ExecutionException;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
 /** Two local sites. The second has no data, and its bucket is a replica of the first's. */
@@ -39,7 +45,27 @@ abstract class StandbyFixture {
                 source.getDirectory().getObjectStoreDirectory(),
                 target.getDirectory().getObjectStoreDirectory(),
                 maxDelay,
-                /* seed= */ 1));
+                Long.getLong("standby.seed", 1)));
+    }
+
+    void assertNoAcknowledgement(TopicPartition... partitions) throws Exception {
+        try (var producer = firstSite
+                .getClients()
+                .createProducer(Map.of(
+                        "enable.idempotence",
+                        false,
+                        "max.block.ms",
+                        2000,
+                        "request.timeout.ms",
+                        2000,
+                        "delivery.timeout.ms",
+                        3000))) {
+            for (TopicPartition partition : partitions) {
+                assertThatThrownBy(() -> producer.send(new ProducerRecord<>(partition.topic(), "after the fence"))
+                                .get())
+                        .isInstanceOf(ExecutionException.class);
+            }
+        }
     }
 
     static ProcessBuilder createStandbyProcess(TestCluster site, String... arguments) {
