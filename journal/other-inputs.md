@@ -1,7 +1,7 @@
 # Other inputs against the previous release
 
-No load was to be more than 10% slower than on 5d182ba3, the last commit before the new write path. Transactions and one busy partition are faster, and consumers get their records several times sooner.
-**Seven loads at a fixed rate take 12 to 49% more CPU time**, because the same records arrive in more rounds. The closed-loop comparisons of `bulk` and of commits are within their noise.
+No load was to be more than 10% slower than on 5d182ba3, the last commit before the new write path. Transactions and one busy partition are faster, and `read_uncommitted` consumers get their records several times sooner, except with lz4 and `bulk`.
+**Eight loads at a fixed rate took 12 to 49% more CPU time** outside the compiler in at least one pair of runs, because the same records arrive in more rounds. `bulk` had 0.9 to 2.2 times the rate, and commits are within the noise.
 
 ## Method
 
@@ -26,7 +26,7 @@ Every run was verified. **Each cell is one run, on a machine whose other program
 | `bulk`, incompressible, 70,000: first pair\* | 1.39 | 1.19 | -14% | 418 / 840 | 266 / 516 |
 | Second pair\*\* | 1.19 | 1.23 | +3% | 362 / 627 | 283 / 549 |
 
-The rows with a higher latency than before were not repeated. The restarted broker served after 6.0 instead of 6.4 s, and every ISR was complete after 7.8 instead of 8.2 s.
+The restarted broker served after 6.0 instead of 6.4 s, and every ISR was complete after 7.8 instead of 8.2 s.
 
 | Closed loop | Before | Now | CPU time before | Now |
 |---|---|---|---|---|
@@ -38,9 +38,22 @@ The rows with a higher latency than before were not repeated. The restarted brok
 
 These rates are those of a contended machine, and no limits of the product.
 
+Five loads were repeated on 32d4a5c0, whose compiler has a lower priority. On shared CPUs its code therefore stays unoptimized for longer, so both sums are given.
+In the first two rows the generator was 30 and 85 ms late at p99, against 11 and 17 ms before, so those latencies are partly its own.
+
+| Load | Cores before; with the compilers | Now | Consumer p50 / p99 before, ms | Now |
+|---|---|---|---|---|
+| Ten consumer sets with `read_committed` | 1.24; 2.34 | 1.76; 2.48 | 136 / 243 | 125 / 432 |
+| lz4 | 1.63; 2.65 | 1.87; 2.62 | 124 / 395 | 153 / 516 |
+| gzip | 1.41; 2.52 | 1.76; 2.54 | 133 / 274 | 36 / 157 |
+| One partition | 0.73; 1.15 | 0.98; 1.27 | 97 / 145 | 10 / 32 |
+| `bulk` | 130 MB/s, 15.3 s/GB | 282 MB/s, 12.8 s/GB | | |
+
+**lz4 and `read_committed` had the higher p99 in both of their pairs.** Only a quiet machine can show whether the product or the generator causes that.
+
 ## Where the additional time goes
 
-Before, a confirmed PUT released all requests and fetches together, about 20 times a second. Now responses are paced, and `read_uncommitted` fetches are answered at each commit. With ten consumer sets, `read_committed` removes nearly all of the difference.
+Before, a confirmed PUT released all requests and fetches together, about 20 times a second. Now responses are paced, and `read_uncommitted` fetches are answered at each commit. With ten consumer sets, `read_committed` removed nearly all of the difference in one pair, but not in the other.
 With gzip, the shards took 0.93 instead of 0.57 cores and the WAL threads 0.48 instead of 0.25, and both were scheduled 1.9 times as often. The profiles are flat; their largest entries are the kernel's context switches and wake-ups.
 The 150 instead of 60 PUTs a second cost nothing more: the threads of the tail and of the store's client take about 0.22 instead of 0.34 cores. No counted limit explains these light loads, whose cost is per round and not per byte.
 
