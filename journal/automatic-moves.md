@@ -43,7 +43,7 @@ Growing from 3 to 6 brokers under 3,000 records/s on 200 partitions, the moves b
 After the kill of one of six brokers under the same load, with a delay of 20 s, its 99 partitions had three replicas again after 75 s, also verified.
 
 **Whether the live p99 stays under 50 ms is not known.** Each case ran once, at a load average of 120 to 135 on 32 CPUs. The p99 per 10 s was 25 to 107 ms before the first case's moves and 139 to 356 during them;
-in the second case it was over 300 ms before the kill. So the rate of 1% per second rests on an estimate: a new epoch that delays a partition for 300 ms then delays 0.3% of the records.
+in the second case it was over 300 ms before the kill. A repetition of both at 1,200 records/s on four shared CPUs had 203 to 819 ms before any fault or move, and up to 1,475 afterwards. So the rate of 1% per second rests on an estimate: a new epoch that delays a partition for 300 ms then delays 0.3% of the records.
 
 Half of the simulator's seeds have delays of 0.5 and 1 s. Of the first 30 of them with five brokers, 15 made automatic moves. `MoveCheck` compares each one with the brokers' states.
 Seeds 0 to 599 passed, and no check had to change.
