@@ -51,6 +51,7 @@ Each file records one design decision or measurement: the problem, every option 
 - [tail-replay](tail-replay.md): After the loss of every disk, each broker reads its own stream once for all its partitions, and reports each log once.
 - [catalog](catalog.md): Manifest pages hold the old entries, so no process has the whole catalog.
 - [cold-reads](cold-reads.md): Read-ahead by offsets, with one memory budget and one fair queue.
+- [replay-cost](replay-cost.md): Chunks are cached compressed and decoded into the response; the plan of a fetch.
 - [readers](readers.md): Nodes without replicas serve history from the bucket.
 - [bucket-readers](bucket-readers.md): A reader without the cluster, and the heartbeat that shows the lag of a bucket's replica.
 - [compaction](compaction.md): The leader compacts in the bucket, and never rewrites the replicated log.

@@ -4,7 +4,7 @@
 1 MB/s share the same 640 MiB of cache and may download at most 1.5 times what they read, a look-up must stay small, and
 none of it may delay live traffic.
 
-**Decisions.**
+**Decisions.** The contents of the cache and the size of windows and GETs are **superseded** by [replay-cost.md](replay-cost.md).
 - A reader is recognized by its offsets, not by its client, since jobs share client ids. Its first read downloads one chunk.
   Its window is the least of half of what it has read, two seconds of its recent rate, and 96 MiB, scaled down when all
   windows exceed half of the cache. The first limit makes the factor 1.5 hold by construction, to within one read, wherever a reader stops.
