@@ -39,6 +39,29 @@ The tables use the bytes that the brokers sent, or read from the cache.
 **The first two rows gain from cache hits:** the compressed history nearly fits into the three caches, so the brokers downloaded only 0.09 and 0.03 bytes per byte. In the last two rows both versions downloaded everything, and the
 machine was at its busiest. There the download threads took 1.0 and 2.7 ns per byte before, and 0.16 and 0.45 after.
 
+### Other inputs
+
+Brokers of 1 GiB, eight jobs, 1.2 to 1.5 GB of history, 6 s after 6 s, at a load average of about 130. CPU time is that of the serving nodes without their compilers. "After" includes other changes of two hours, such as cold threads at nice 15.
+
+| Input | MB/s, before | After | ns per byte, before | After |
+|---|---|---|---|---|
+| Default | 263 | 338 | 5.3 | 4.4 |
+| One job | 62 | 110 | 9.5 | 4.2 |
+| `read_committed`, without transactions | 431 | 305 | 3.8 | 3.0 |
+| One batch of 256 KiB per fetch | 438 | **159** | 4.2 | **5.2** |
+| Segments of 1 MiB | 276 | 452 | 4.4 | 2.8 |
+| TLS to the jobs | 256 | 407 | 7.1 | 3.7 |
+| A reader | 657 | **162** | 3.0 | 2.8 |
+| A reader again, with 0.7 GB | 506 | 827 | 3.3 | 1.8 |
+
+The two slow runs were consecutive, while other programs filled the same CPUs. Cold threads yield to those too, and a fetch now waits for one; that is the probable cause. The small fetches were not repeated.
+
+### Beside a rebuild
+
+**The target of 50 ms is missed.** One run of `replay-rebuild` on a quiet machine with the fixed store had a live p99 per 10 s of 385, 175, 59, 99, 158 and 124 ms, at 500 MB/s of replay. The brokers used 3.5 of their 6 cores: 0.24 for downloads and 0.23 for decoding.
+The p99 of replication was 13.5 ms, but that of tail PUTs 250 ms, which fills the producers' windows. The store and its proxy used 2.0 of the three cores that they share with the controllers.
+The next design is a limit on a broker's concurrent GETs that falls while tail PUTs are slow. It was not built.
+
 ## What each change gains
 
 | Change | Gain by itself, from the threads' CPU time |
