@@ -65,6 +65,11 @@ public final class RestoreCommand extends BaseCommand {
                         Instant.ofEpochMilli(report.snapshotTimeMs()),
                         report.adoptedSegmentCount()));
         report.damageByKey().forEach((key, reason) -> lines.add("Warning: %s is damaged: %s".formatted(key, reason)));
+        report.missingKeys().forEach(key -> lines.add("Warning: %s is missing".formatted(key)));
+        if (!report.missingKeys().isEmpty()) {
+            lines.add(
+                    "Reads and recoveries that need such an object wait for it. Put it back, or use 'tierlog standby promote' instead, which takes its records from the tail objects or skips them");
+        }
         if (report.unreachableSegmentCount() > 0) {
             lines.add(
                     "Warning: %d segments are at or above a missing or unreadable one. They are kept, and join the history unless a replica uploads their offsets again"

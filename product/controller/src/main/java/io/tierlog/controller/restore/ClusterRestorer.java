@@ -116,6 +116,12 @@ public final class ClusterRestorer {
         SegmentSearch search = new SegmentSearch(store, snapshot);
         SegmentSearch.Findings findings = search.findSegments();
         damageByKey.putAll(findings.damageByKey());
+        if (!findings.missingKeys().isEmpty()) {
+            // Beside a preview, the cluster may have replaced and deleted them meanwhile.
+            findings.missingKeys()
+                    .retainAll(SegmentSearch.listCommittedKeys(
+                            MetadataLoader.loadImage(store, clusterId, new TreeMap<>())));
+        }
         MetadataImage image =
                 Restoration.createFirstImage(snapshot, generation, findings.segments(), search::isDamaged);
         return new Result(image, createReport(snapshot, image, findings, damageByKey));
@@ -171,6 +177,7 @@ public final class ClusterRestorer {
                 adoptedCount,
                 unreachableCount,
                 findings.foreignObjectCount(),
-                damageByKey);
+                damageByKey,
+                findings.missingKeys());
     }
 }

@@ -1,6 +1,7 @@
 package io.tierlog.controller.restore;
 
 import java.util.SortedMap;
+import java.util.SortedSet;
 import java.util.UUID;
 
 /**
@@ -11,6 +12,7 @@ import java.util.UUID;
  *     a replica uploads their offsets again
  * @param foreignObjectCount the segments of partitions that the snapshot lacks, such as those created after it
  * @param damageByKey a newer snapshot, and the segments uploaded after the snapshot, that failed verification, with the reason
+ * @param missingKeys the pages and recent segments that the snapshot lists, and the bucket lacks
  */
 public record RestoreReport(
         UUID clusterId,
@@ -21,4 +23,5 @@ public record RestoreReport(
         long adoptedSegmentCount,
         long unreachableSegmentCount,
         long foreignObjectCount,
-        SortedMap<String, String> damageByKey) {}
+        SortedMap<String, String> damageByKey,
+        SortedSet<String> missingKeys) {}

@@ -7,6 +7,7 @@ import io.tierlog.metadata.MetadataImage;
 import io.tierlog.metadata.OpenUpload;
 import io.tierlog.metadata.Partition;
 import io.tierlog.metadata.PendingDeletion;
+import io.tierlog.metadata.RemoteLog;
 import io.tierlog.metadata.RemoteSegment;
 import io.tierlog.objectformat.BlockCodec;
 import io.tierlog.objectformat.FooterSearch;
@@ -19,12 +20,16 @@ import io.tierlog.objectstore.ObjectStore.ObjectSummary;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
+import java.util.SortedSet;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
@@ -44,11 +49,13 @@ final class SegmentSearch {
      * @param segments also the damaged ones, and those of partitions that the snapshot lacks
      * @param damageByKey the objects that failed verification, with the reason
      * @param foreignObjectCount the segments of partitions that the snapshot neither has nor has queued for deletion
+     * @param missingKeys those of {@link #listCommittedKeys} that the bucket lacks
      */
     record Findings(
             Map<PartitionId, List<RemoteSegment>> segments,
             SortedMap<String, String> damageByKey,
-            long foreignObjectCount) {}
+            long foreignObjectCount,
+            SortedSet<String> missingKeys) {}
 
     private final RetryingStore store;
     private final MetadataImage snapshot;
@@ -56,11 +63,13 @@ final class SegmentSearch {
     private final Set<PartitionId> deletedPartitions;
     private final Map<PartitionId, List<RemoteSegment>> segments = new TreeMap<>();
     private final SortedMap<String, String> damageByKey = new ConcurrentSkipListMap<>();
+    private final Set<String> unlistedKeys = ConcurrentHashMap.newKeySet();
     private final LongAdder foreignObjectCount = new LongAdder();
 
     SegmentSearch(ObjectStore store, MetadataImage snapshot) {
         this.store = new RetryingStore(store);
         this.snapshot = snapshot;
+        unlistedKeys.addAll(listCommittedKeys(snapshot));
         this.deletedPartitions = snapshot.deletionQueue().deletions().values().stream()
                 .map(PendingDeletion::partitionId)
                 .collect(Collectors.toSet());
@@ -79,7 +88,20 @@ final class SegmentSearch {
             throw new IOException("Cannot search the bucket for segments: " + e.getMessage(), e);
         }
         segments.forEach(this::removeReplacedDamage);
-        return new Findings(segments, damageByKey, foreignObjectCount.sum());
+        return new Findings(segments, damageByKey, foreignObjectCount.sum(), new TreeSet<>(unlistedKeys));
+    }
+
+    /** Returns the keys of the pages and of the recent segments that {@code image} serves. */
+    static Set<String> listCommittedKeys(MetadataImage image) {
+        Set<String> keys = new HashSet<>();
+        image.forEachPartition((partitionId, partition) -> {
+            RemoteLog log = partition.remoteLog();
+            log.pages().forEach(page -> keys.add(ObjectKeys.formatPageKey(image.clusterId(), partitionId, page)));
+            log.segments().stream()
+                    .filter(entry -> entry.hasFooter() && !log.isDiscarded(entry))
+                    .forEach(entry -> keys.add(ObjectKeys.formatSegmentKey(image.clusterId(), partitionId, entry)));
+        });
+        return keys;
     }
 
     /** Returns whether an entry that {@link #findSegments} has returned failed verification. */
@@ -100,6 +122,7 @@ final class SegmentSearch {
     }
 
     private void inspectObject(ObjectSummary object) throws IOException, InterruptedException {
+        unlistedKeys.remove(object.key());
         ObjectKeys.ParsedKey parsed = ObjectKeys.parseKey(object.key());
         if (parsed == null || parsed.upload().kind() != OpenUpload.Kind.SEGMENT) {
             return;

@@ -4,8 +4,10 @@ import static io.tierlog.systemtests.recovery.RecoveryData.createValues;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.tierlog.systemtests.harness.CommandResult;
 import io.tierlog.systemtests.harness.CommittedReader;
 import io.tierlog.systemtests.harness.Conditions;
+import io.tierlog.systemtests.harness.Programs;
 import io.tierlog.systemtests.harness.TestClients;
 import java.io.BufferedReader;
 import java.time.Duration;
@@ -60,11 +62,17 @@ class StandbyTakeoverTest extends StandbyFixture {
 
         JsonNode preview =
                 runStandby(secondSite, "promote", "--dry-run", "--json").parseJson();
+        CommandResult restorePreview = Programs.runTierlog(
+                "restore",
+                "--dry-run",
+                "--directory=" + secondSite.getDirectory().getPath());
         interruptPromotion();
         JsonNode report = runStandby(secondSite, "promote", "--json").parseJson();
 
         assertThat(findPartition(preview, "orders").get("endOffset").asLong()).isEqualTo(200);
         assertThat(findPartition(preview, "orders").get("missingKeys")).hasSize(1);
+        assertThat(restorePreview.stdout())
+                .contains(findPartition(preview, "orders").at("/missingKeys/0").asText() + " is missing");
         assertThat(report.get("partitions")).isEqualTo(preview.get("partitions"));
         assertThat(report.get("fenced").asBoolean()).isFalse();
         JsonNode torn = report.at("/tornTransactions/0");
