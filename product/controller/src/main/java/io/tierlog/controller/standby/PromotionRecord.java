@@ -19,7 +19,8 @@ import java.util.UUID;
  * What a promotion has decided. It is in the bucket before the controller is formatted, so a repeated command continues from it.
  *
  * @param sourceGeneration that of the replica's metadata
- * @param oldLocation see {@link BucketMarker}
+ * @param location that of the promoted bucket; see {@link BucketMarker}
+ * @param oldLocation that of the old bucket
  * @param complete whether the replica was proven to have all that the fenced old bucket has
  * @param lossTimeMs no record that was acknowledged before this wall clock time is lost; 0 if unknown
  */
@@ -27,6 +28,7 @@ public record PromotionRecord(
         UUID clusterId,
         int sourceGeneration,
         int generation,
+        SortedMap<String, String> location,
         SortedMap<String, String> oldLocation,
         boolean complete,
         long lossTimeMs,
@@ -34,7 +36,7 @@ public record PromotionRecord(
         List<UUID> unknownTopicIds) {
     private static final BlobFormat FORMAT = new BlobFormat("Promotion record", 0x544C5052, 1);
 
-    /** Returns the record of the bucket's latest generation, if that began with a promotion. Blocking. */
+    /** Returns the record of the bucket's latest generation, if that began with a promotion of this bucket, and not of one that it replicates. Blocking. */
     public static Optional<PromotionRecord> findLatest(ObjectStore store, UUID clusterId)
             throws IOException, InterruptedException {
         ReplicaBucket bucket = new ReplicaBucket(store);
@@ -43,13 +45,14 @@ public record PromotionRecord(
                 bucket.callStore(_ -> new MetadataBucket(store).listCluster(clusterId))
                         .generation());
         return bucket.readIfIntact(
-                key,
-                reader -> reader.readObject(
                         key,
-                        response -> MetadataCodec.decodeValue(
-                                FORMAT.decode(ByteBufUtil.getBytes(response), key)
-                                        .payload(),
-                                PromotionRecord.class)));
+                        reader -> reader.readObject(
+                                key,
+                                response -> MetadataCodec.decodeValue(
+                                        FORMAT.decode(ByteBufUtil.getBytes(response), key)
+                                                .payload(),
+                                        PromotionRecord.class)))
+                .filter(record -> record.location.equals(store.describeLocation()));
     }
 
     void writeObject(ReplicaBucket bucket) throws IOException, InterruptedException {

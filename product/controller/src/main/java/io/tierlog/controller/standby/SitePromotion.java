@@ -103,6 +103,7 @@ public final class SitePromotion {
                 clusterId,
                 survey.getImage().generation(),
                 generation,
+                store.describeLocation(),
                 oldLocation,
                 complete,
                 findLossTimeMs(),

@@ -139,6 +139,9 @@ public final class SimulatedControllers {
         ObjectStore store = simulation.getObjectStore().createClient();
         return (ObjectStore) Proxy.newProxyInstance(
                 ObjectStore.class.getClassLoader(), new Class<?>[] {ObjectStore.class}, (proxy, method, arguments) -> {
+                    if (!method.getReturnType().equals(CompletableFuture.class)) {
+                        return method.invoke(store, arguments);
+                    }
                     synchronized (simulation) {
                         CompletableFuture<?> call =
                                 (CompletableFuture<?>) Objects.requireNonNull(method.invoke(store, arguments));
