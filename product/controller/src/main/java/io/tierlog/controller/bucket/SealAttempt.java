@@ -4,12 +4,15 @@ import static io.tierlog.objectformat.TailPosition.WINDOW_SIZE;
 
 import io.tierlog.common.Backoff;
 import io.tierlog.common.io.EventLoop;
+import io.tierlog.common.io.Futures;
+import io.tierlog.common.io.Timer;
 import io.tierlog.metadata.TailExtent;
 import io.tierlog.metadata.TailStream;
 import io.tierlog.objectformat.TailKey;
 import io.tierlog.objectformat.TailObject;
 import io.tierlog.objectstore.ObjectStore;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
@@ -52,6 +55,7 @@ final class SealAttempt {
     }
 
     private static final long MAX_EXTRA_SEAL_DISTANCE = 1 << 16;
+    private static final Duration HEDGE_DELAY = Duration.ofSeconds(1);
 
     private final EventLoop loop;
     private final ObjectStore store;
@@ -152,8 +156,7 @@ final class SealAttempt {
 
     private void writeSeals(List<Long> sequences, Runnable onWritten) {
         List<CompletableFuture<Boolean>> writes = sequences.stream()
-                .map(sequence ->
-                        store.putObjectIfAbsent(firstKey.withSequence(sequence).formatKey(), ByteBuffer.allocate(0)))
+                .map(sequence -> writeSeal(firstKey.withSequence(sequence).formatKey()))
                 .toList();
         loop.handleCompletion(
                 CompletableFuture.allOf(writes.toArray(CompletableFuture<?>[]::new)),
@@ -166,6 +169,19 @@ final class SealAttempt {
                     }
                 },
                 listener::onFailure);
+    }
+
+    /** A second PUT follows a late one. If it finds the first one's seal, another attempt lists that. Only the first can fail the attempt. */
+    private CompletableFuture<Boolean> writeSeal(String key) {
+        CompletableFuture<Boolean> result = new CompletableFuture<>();
+        Timer timer = loop.schedule(HEDGE_DELAY, () -> {
+            if (!result.isDone()) {
+                store.putObjectIfAbsent(key, ByteBuffer.allocate(0)).thenAccept(result::complete);
+            }
+        });
+        Futures.forwardOutcome(store.putObjectIfAbsent(key, ByteBuffer.allocate(0)), result);
+        loop.handleCompletion(result, _ -> timer.cancel(), _ -> timer.cancel());
+        return result;
     }
 
     private void readIndexes(long startSequence, long endSequence, Consumer<List<TailObject>> onRead) {
