@@ -64,6 +64,7 @@ Each file records one design decision or measurement: the problem, every option 
 
 - [controller-disk-guards](controller-disk-guards.md): A controller with an empty or old disk does not vote.
 - [restore](restore.md): Verified snapshots, the checks before a restore, and the size of a gap. Its two snapshots for each change are **superseded** by metadata-increments.
+- [standby-promotion](standby-promotion.md): A takeover corrects the image for what a replica of the bucket has, and copies what the old site could delete.
 - [metadata-increments](metadata-increments.md): The bucket gets the metadata log in increments with two copies, which a new active controller continues.
 - [progress-reports](progress-reports.md): The leaders' progress stays in the active controller's memory, and enters the log only where the bucket is no proof.
 - [cluster-time](cluster-time.md): Ages are measured in monotonic time alone.

@@ -242,6 +242,7 @@ final class PromoteCommand extends BaseCommand {
                 fenceFailure == null,
                 fenceFailure,
                 promotion.complete(),
+                promotion.lossless(),
                 promotion.lossTimeMs(),
                 promotion.partitions().stream()
                         .map(planned -> {

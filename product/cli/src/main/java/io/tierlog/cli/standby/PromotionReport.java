@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param fenceFailure why the old site is not fenced, or null
  * @param complete whether the replica was proven to have all that the fenced old bucket has
+ * @param lossless see {@link PromotionRecord#lossless}
  * @param lossTimeMs see {@link PromotionRecord#lossTimeMs}
  */
 record PromotionReport(
@@ -26,6 +27,7 @@ record PromotionReport(
         boolean fenced,
         @Nullable String fenceFailure,
         boolean complete,
+        boolean lossless,
         long lossTimeMs,
         List<PartitionSurvey> partitions,
         List<UUID> unknownTopicIds,
@@ -48,9 +50,15 @@ record PromotionReport(
 
     String formatText() {
         List<String> lines = new ArrayList<>(List.of(LossReport.formatText(partitions)));
-        if (!complete) {
+        if (complete && !lossless) {
+            lines.add("Topics with remote.ack.enable=false also lose what had not reached the old bucket.");
+        } else if (!complete) {
             lines.add("Whatever the old site has accepted from the offsets under KEPT BELOW on is lost too%s."
-                    .formatted(lossTimeMs == 0 ? "" : ", but nothing from before " + Instant.ofEpochMilli(lossTimeMs)));
+                    .formatted(
+                            lossTimeMs == 0
+                                    ? ""
+                                    : ". Apart from the offsets above, the replica has what reached the old bucket before "
+                                            + Instant.ofEpochMilli(lossTimeMs)));
             lines.add("'tierlog standby export' prints the lost records that the replica has or still gets.");
         }
         unknownTopicIds.forEach(topicId -> lines.add(

@@ -69,7 +69,7 @@ final class ChainRewrite {
         }
         long pagedEndOffset = log.pages().isEmpty() ? 0 : log.pages().getLast().endOffset();
         List<PageReference> pages = new ArrayList<>(log.pages());
-        if (expectsDeletions || !chain.missingKeys().isEmpty()) {
+        if (expectsDeletions || hasOtherEntries()) {
             List<PageReference> replacedPages = pages.subList(chain.keptPages().size(), pages.size());
             replacedPages.forEach(page -> replacedObjects.add(page.toUpload()));
             replacedPages.clear();
@@ -119,16 +119,17 @@ final class ChainRewrite {
                 changed.savedProducers = null;
             }
             if (log.compaction() != null || entries.stream().anyMatch(RemoteSegment::isCompacted)) {
-                changed.compaction = chain.missingKeys().isEmpty() && !hasCompactedSubstitute()
-                        ? log.compaction()
-                        : restartCompaction(entries);
+                changed.compaction = hasOtherEntries() ? restartCompaction(entries) : log.compaction();
             }
         });
     }
 
-    private boolean hasCompactedSubstitute() {
-        return chain.segments().stream()
-                .anyMatch(entry -> entry.isCompacted() && chain.substituteIds().contains(entry.segmentId()));
+    /** Returns whether the chain differs from the committed one other than by further segments. */
+    private boolean hasOtherEntries() {
+        return !chain.missingObjects().isEmpty()
+                || chain.segments().stream()
+                        .anyMatch(entry ->
+                                entry.isCompacted() && chain.substituteIds().contains(entry.segmentId()));
     }
 
     /** A substitute may have records that a pass had removed, so no offset counts as clean. */

@@ -27,7 +27,7 @@ import java.util.stream.Stream;
 /** Compares the chain of one partition with a listing of the bucket, and yields its {@link ChainSurvey}. */
 final class ChainSearch {
     /** An older segment that is missing is an ordinary lost object, which {@code verify} finds. */
-    private static final Duration MAX_REPLICATION_DELAY = Duration.ofDays(1);
+    static final Duration MAX_REPLICATION_DELAY = Duration.ofDays(1);
 
     private final ReplicaBucket bucket;
     private final MetadataImage image;
@@ -81,12 +81,12 @@ final class ChainSearch {
         Map<Boolean, List<RemoteSegment>> entriesByAbsence = committedEntries.stream()
                 .collect(Collectors.partitioningBy(entry ->
                         unseenIds.contains(entry.segmentId()) && entry.hasFooter() && !log.isDiscarded(entry)));
-        List<String> missingKeys = Stream.concat(
-                        missingPages.stream().map(this::formatKey),
+        List<ChainSurvey.MissingObject> missingObjects = Stream.concat(
+                        missingPages.stream().map(this::describeMissingPage),
                         Objects.requireNonNull(entriesByAbsence.get(true)).stream()
-                                .map(entry -> ObjectKeys.formatSegmentKey(image.clusterId(), partitionId, entry)))
+                                .map(this::describeMissingSegment))
                 .toList();
-        long minOffset = missingKeys.isEmpty() ? log.endOffset() : startOffset;
+        long minOffset = missingObjects.isEmpty() ? log.endOffset() : startOffset;
         List<ObjectSummary> candidates = unlistedObjects.stream()
                 .filter(object -> Objects.requireNonNull(ObjectKeys.parseKey(object.key()))
                                 .upload()
@@ -106,7 +106,31 @@ final class ChainSearch {
                 .map(RemoteSegment::segmentId)
                 .collect(Collectors.toSet());
         return new ChainSurvey(
-                log.pages().subList(0, keptPageCount), startOffset, segments, substituteIds, missingKeys);
+                log.pages().subList(0, keptPageCount), startOffset, segments, substituteIds, missingObjects);
+    }
+
+    private ChainSurvey.MissingObject describeMissingPage(PageReference page) {
+        return new ChainSurvey.MissingObject(
+                formatKey(page),
+                new OffsetRange(page.startOffset(), page.endOffset()),
+                page.lastCommitTimeMs(),
+                page.maxTimestamp() - (page.lastCommitTimeMs() - page.firstCommitTimeMs()) - getSegmentMs());
+    }
+
+    private ChainSurvey.MissingObject describeMissingSegment(RemoteSegment entry) {
+        return new ChainSurvey.MissingObject(
+                ObjectKeys.formatSegmentKey(image.clusterId(), partitionId, entry),
+                new OffsetRange(entry.startOffset(), entry.endOffset()),
+                entry.commitTimeMs(),
+                entry.maxTimestamp() - getSegmentMs());
+    }
+
+    private long getSegmentMs() {
+        return Math.min(
+                MAX_REPLICATION_DELAY.toMillis(),
+                Objects.requireNonNull(image.getTopic(partitionId.topicId()))
+                        .config()
+                        .segmentMs());
     }
 
     private void readEntries() throws IOException, InterruptedException {

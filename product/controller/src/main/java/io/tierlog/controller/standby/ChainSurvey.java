@@ -1,5 +1,6 @@
 package io.tierlog.controller.standby;
 
+import io.tierlog.common.OffsetRange;
 import io.tierlog.common.PartitionId;
 import io.tierlog.metadata.MetadataImage;
 import io.tierlog.metadata.PageReference;
@@ -23,14 +24,17 @@ import java.util.stream.Collectors;
  * @param startOffset where the examined part of the chain starts
  * @param segments present objects from {@code startOffset} on, in offset order, without overlap and possibly with holes
  * @param substituteIds those of {@code segments} that the metadata does not list
- * @param missingKeys the committed objects that are not present
+ * @param missingObjects the committed objects that are not present
  */
 record ChainSurvey(
         List<PageReference> keptPages,
         long startOffset,
         List<RemoteSegment> segments,
         Set<UUID> substituteIds,
-        List<String> missingKeys) {
+        List<MissingObject> missingObjects) {
+
+    /** A segment or a page. Its first record was written at or after {@code minTimestampMs}, by the clock of its producer. */
+    record MissingObject(String key, OffsetRange offsets, long commitTimeMs, long minTimestampMs) {}
 
     /** Surveys every partition of {@code image}, and the further partitions of its topics that have a segment. */
     static Map<PartitionId, ChainSurvey> surveyChains(ReplicaBucket bucket, MetadataImage image)

@@ -22,7 +22,8 @@ import java.util.UUID;
  * @param location that of the promoted bucket; see {@link BucketMarker}
  * @param oldLocation that of the old bucket
  * @param complete whether the replica was proven to have all that the fenced old bucket has
- * @param lossTimeMs no record that was acknowledged before this wall clock time is lost; 0 if unknown
+ * @param lossless whether every topic also has {@code remote.ack.enable}, so that no acknowledged record is lost
+ * @param lossTimeMs no record that reached the old bucket before this wall clock time is lost; 0 if unknown
  */
 public record PromotionRecord(
         UUID clusterId,
@@ -31,6 +32,7 @@ public record PromotionRecord(
         SortedMap<String, String> location,
         SortedMap<String, String> oldLocation,
         boolean complete,
+        boolean lossless,
         long lossTimeMs,
         List<PartitionSurvey> partitions,
         List<UUID> unknownTopicIds) {

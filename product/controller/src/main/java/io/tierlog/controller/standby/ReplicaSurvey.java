@@ -71,8 +71,8 @@ public final class ReplicaSurvey {
         ReplicaBucket bucket = new ReplicaBucket(store);
         MetadataImage image = MetadataLoader.loadArrivedImage(store, clusterId, null, bucket.getDamageByKey());
         Map<PartitionId, ChainSurvey> chains = ChainSurvey.surveyChains(bucket, image);
-        boolean lacksObjects =
-                chains.values().stream().anyMatch(chain -> !chain.missingKeys().isEmpty());
+        boolean lacksObjects = chains.values().stream()
+                .anyMatch(chain -> !chain.missingObjects().isEmpty());
         return new ReplicaSurvey(
                 image, chains, StreamSurvey.surveyStreams(bucket, image, lacksObjects), bucket.getDamageByKey());
     }
@@ -137,6 +137,8 @@ public final class ReplicaSurvey {
                 OffsetRange.mergeRanges(tailExtents.stream()
                         .flatMap(extent -> plan.selectUnservedOffsets(extent.getOffsets()).stream())
                         .toList()),
-                chain.missingKeys()));
+                chain.missingObjects().stream()
+                        .map(ChainSurvey.MissingObject::key)
+                        .toList()));
     }
 }

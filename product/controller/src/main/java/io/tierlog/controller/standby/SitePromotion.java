@@ -11,7 +11,6 @@ import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.SortedMap;
 import java.util.UUID;
 import java.util.function.Consumer;
@@ -106,6 +105,7 @@ public final class SitePromotion {
                 store.describeLocation(),
                 oldLocation,
                 complete,
+                complete && image.topics().values().stream().allMatch(image::hasRemoteAcknowledgements),
                 findLossTimeMs(),
                 survey.getPartitions().stream().map(this::addOldEndOffset).toList(),
                 List.copyOf(survey.getUnknownTopicIds()));
@@ -153,19 +153,25 @@ public final class SitePromotion {
         }
     }
 
-    /** The lag does not cover a committed segment that is missing. Its first record can be {@code segment.ms} older. */
+    /**
+     * The lag does not cover a committed segment that is missing. One from over a day ago has rather expired, and older timestamps are rather
+     * those of a backfill; either would extend the search for torn transactions to the whole history.
+     */
     private long findLossTimeMs() throws IOException, InterruptedException {
         MetadataImage image = survey.getImage();
         Instant completeTime = LagProbe.findCompleteTime(
                 store, image, end -> survey.hasTailObjects(end.streamId(), end.endSequence()));
-        long segmentMs = survey.getPartitions().stream()
-                .filter(partition -> !partition.missingKeys().isEmpty()
-                        && !partition.listKnownLosses().isEmpty())
-                .mapToLong(partition -> Objects.requireNonNull(
-                                image.getTopic(partition.partitionId().topicId()))
-                        .config()
-                        .segmentMs())
-                .reduce(0, Math::max);
-        return completeTime == null ? 0 : Math.max(0, completeTime.toEpochMilli() - segmentMs);
+        if (completeTime == null) {
+            return 0;
+        }
+        long maxDelayMs = ChainSearch.MAX_REPLICATION_DELAY.toMillis();
+        long timeMs = survey.getPlans().values().stream()
+                .flatMap(plan -> plan.chain().missingObjects().stream()
+                        .filter(object ->
+                                !plan.selectUnservedOffsets(object.offsets()).isEmpty()))
+                .filter(object -> image.clusterTimeMs() - object.commitTimeMs() <= maxDelayMs)
+                .mapToLong(ChainSurvey.MissingObject::minTimestampMs)
+                .reduce(completeTime.toEpochMilli(), Math::min);
+        return Math.max(timeMs, completeTime.toEpochMilli() - 2 * maxDelayMs);
     }
 }

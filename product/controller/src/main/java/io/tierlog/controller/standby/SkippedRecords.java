@@ -16,7 +16,10 @@ import io.tierlog.objectstore.ObjectStore.ObjectSummary;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
@@ -29,6 +32,8 @@ import org.apache.kafka.common.record.internal.RecordBatch;
 
 /** The records of one topic that the bucket holds inside gaps, such as those that have arrived after a promotion. Blocking. */
 public final class SkippedRecords {
+    private static final long READ_AHEAD_BYTES = 32 << 20;
+
     /** Receives batches in offset order within each object, and objects in the order of their start offsets, compacted ones last. */
     public interface BatchVisitor {
         void visitBatch(RecordBatch batch) throws IOException;
@@ -39,11 +44,13 @@ public final class SkippedRecords {
     }
 
     /** A chunk of a segment, or a section of a tail object. */
-    private record Source(OffsetRange offsets, boolean compacted, BatchReader reader) {}
+    private record Source(OffsetRange offsets, boolean compacted, int sizeBytes, BatchReader reader) {}
 
     private final ReplicaBucket bucket;
     private final MetadataImage image;
     private final SortedMap<PartitionId, List<Source>> sourcesByPartition = new TreeMap<>();
+    private final List<Source> sources = new ArrayList<>();
+    private final Map<Source, List<RecordBatch>> batchesBySource = new HashMap<>();
 
     /** Searches the segments and the tail objects of earlier generations. A topic that {@code image} lacks is one gap. */
     public SkippedRecords(ReplicaBucket bucket, MetadataImage image, UUID topicId, IntPredicate partitionFilter)
@@ -54,10 +61,11 @@ public final class SkippedRecords {
                 partitionId -> partitionId.topicId().equals(topicId) && partitionFilter.test(partitionId.index());
         addSegments(topicId, isSelected);
         addTailObjects(isSelected);
-        sourcesByPartition
-                .values()
-                .forEach(sources -> sources.sort(Comparator.comparing(Source::compacted)
-                        .thenComparingLong(source -> source.offsets().startOffset())));
+        for (List<Source> partitionSources : sourcesByPartition.values()) {
+            partitionSources.sort(Comparator.comparing(Source::compacted)
+                    .thenComparingLong(source -> source.offsets().startOffset()));
+            sources.addAll(partitionSources);
+        }
     }
 
     public Set<PartitionId> getPartitionIds() {
@@ -71,12 +79,31 @@ public final class SkippedRecords {
     /** Objects overlap, so a batch can be visited several times. A compacted batch can also have records outside the gaps. */
     public void visitBatches(PartitionId partitionId, BatchVisitor visitor) throws IOException, InterruptedException {
         for (Source source : sourcesByPartition.getOrDefault(partitionId, List.of())) {
-            for (RecordBatch batch : source.reader().readBatches()) {
+            for (RecordBatch batch : readSource(source)) {
                 if (isSkipped(partitionId, new OffsetRange(batch.baseOffset(), batch.nextOffset()))) {
                     visitor.visitBatch(batch);
                 }
             }
         }
+    }
+
+    /** A section is often a single batch, so a read also fetches the following sources, of later partitions too. */
+    private List<RecordBatch> readSource(Source source) throws IOException {
+        if (!batchesBySource.containsKey(source)) {
+            List<Source> window = new ArrayList<>();
+            long windowBytes = 0;
+            for (int index = sources.indexOf(source);
+                    index < sources.size() && windowBytes < READ_AHEAD_BYTES;
+                    index++) {
+                window.add(sources.get(index));
+                windowBytes += sources.get(index).sizeBytes();
+            }
+            batchesBySource.clear();
+            ReplicaBucket.applyToAll(
+                            window, next -> Map.entry(next, next.reader().readBatches()))
+                    .forEach(read -> batchesBySource.put(read.getKey(), read.getValue()));
+        }
+        return Objects.requireNonNull(batchesBySource.get(source));
     }
 
     /** An object that is not in the chain can start below a gap, so the footer decides. */
@@ -101,6 +128,7 @@ public final class SkippedRecords {
                         new Source(
                                 new OffsetRange(chunk.startOffset(), chunk.endOffset()),
                                 footer.dataEpoch() == RemoteSegment.COMPACTED_EPOCH,
+                                chunk.block().sizeBytes(),
                                 () -> bucket.readBatches(footer, chunk)));
             }
         }
@@ -122,7 +150,11 @@ public final class SkippedRecords {
                         .toList())) {
             sections.forEach(section -> addSource(
                     section.extent().partitionId(),
-                    new Source(section.extent().getOffsets(), false, () -> bucket.readBatches(section))));
+                    new Source(
+                            section.extent().getOffsets(),
+                            false,
+                            section.sizeBytes(),
+                            () -> bucket.readBatches(section))));
         }
     }
 

@@ -68,9 +68,7 @@ public final class TornTransactions {
         this.bucket = new ReplicaBucket(store);
         this.image = image;
         this.minTimestampMs = promotion.lossTimeMs() - TIME_MARGIN.toMillis();
-        boolean isLossless =
-                promotion.complete() && image.topics().values().stream().allMatch(image::hasRemoteAcknowledgements);
-        this.partitions = isLossless ? List.of() : promotion.partitions();
+        this.partitions = promotion.lossless() ? List.of() : promotion.partitions();
     }
 
     /** Searches the partitions outside the offsets topic. Blocking. */

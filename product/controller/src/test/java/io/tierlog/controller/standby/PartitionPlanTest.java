@@ -65,6 +65,22 @@ class PartitionPlanTest {
                 .containsExactly(compacted);
     }
 
+    @Test
+    void putsNoOpenTransactionBeforeACompactedObject() {
+        RemoteSegment stable = createSegment(0, 10);
+        RemoteSegment unstable =
+                new RemoteSegment(new UUID(2, 2), 0, 10, 20, 0, 100, 0, 0, 50, 10, 0, /* unstableOffsetCount= */ 3, 0);
+        RemoteSegment withMarker = createSegment(20, 40);
+        RemoteSegment compacted = createCompacted(20, 40);
+
+        assertThat(SegmentCover.selectSegments(List.of(compacted), List.of(stable, unstable)))
+                .containsExactly(stable, compacted);
+        assertThat(SegmentCover.selectSegments(List.of(stable, unstable), List.of(compacted)))
+                .containsExactly(stable, compacted);
+        assertThat(SegmentCover.selectSegments(List.of(compacted), List.of(stable, unstable, withMarker)))
+                .containsExactly(stable, unstable, withMarker);
+    }
+
     private static PartitionPlan planRecovery(List<RemoteSegment> segments, TailExtent... extents) {
         return PartitionPlan.planRecovery(
                 RemoteLog.EMPTY, new ChainSurvey(List.of(), 0, segments, Set.of(), List.of()), List.of(extents));

@@ -28,6 +28,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Random;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
@@ -47,6 +48,7 @@ class ReplicaPromotionTest extends KnownIssueFixture {
     private final Map<PartitionId, NavigableMap<Long, Write>> writes = new LinkedHashMap<>();
     private final List<Transaction> transactions = new ArrayList<>();
     private final NavigableMap<Long, Long> commitTimesMs = new TreeMap<>();
+    private Predicate<String> isNeverReplicated = _ -> false;
     private Random random;
     private ScriptedTransactions transactionClients;
     private TransactionalClient producer;
@@ -77,6 +79,16 @@ class ReplicaPromotionTest extends KnownIssueFixture {
                 .isGreaterThanOrEqualTo(commitTimesMs.lowerEntry(safeTimeMs).getValue());
     }
 
+    @RepeatedTest(1)
+    void reportsTheTransactionsOfAMissingSegmentThatIsOlderThanTheLag(RepetitionInfo repetition) throws Exception {
+        isNeverReplicated =
+                key -> key.contains(ledgers.getFirst().topicId() + "_0_" + "0".repeat(19)) && key.endsWith(".segment");
+
+        takeOver(repetition, Duration.ofSeconds(1));
+
+        assertThat(getSurvey(ledgers.getFirst()).lostRanges()).anyMatch(range -> range.containsOffset(0));
+    }
+
     /** Returns the wall clock time at which the replica was cut off. */
     private long takeOver(RepetitionInfo repetition, Duration maxDelay) throws Exception {
         random = new Random(repetition.getCurrentRepetition());
@@ -95,6 +107,10 @@ class ReplicaPromotionTest extends KnownIssueFixture {
         cluster.getControllers().getNodes().forEach(SimulatedNode::losePower);
         runForSeconds(1);
         replica.switchToReplica(cutNanos);
+        store.getBucket().getKeys().stream()
+                .filter(isNeverReplicated)
+                .toList()
+                .forEach(store.getBucket()::removeObject);
 
         cluster.getControllers().restoreFromBucket(this::promoteReplica);
         cluster.getControllers().startControllers();
@@ -276,6 +292,7 @@ class ReplicaPromotionTest extends KnownIssueFixture {
 
     private MemoryRecords createKeyedBatch(String value) {
         return MemoryRecords.withRecords(
-                Compression.NONE, new SimpleRecord(0, Utils.utf8(value.split(" ", -1)[0]), Utils.utf8(value)));
+                Compression.NONE,
+                new SimpleRecord(getWallClockMs(), Utils.utf8(value.split(" ", -1)[0]), Utils.utf8(value)));
     }
 }
