@@ -10,6 +10,7 @@ import io.tierlog.common.io.NodeEnvironment;
 import io.tierlog.common.io.Timer;
 import io.tierlog.metadata.BrokerRegistration;
 import io.tierlog.metadata.Partition;
+import io.tierlog.metadata.PartitionState;
 import io.tierlog.replication.protocol.ClusterView;
 import io.tierlog.replication.protocol.RangeReader;
 import io.tierlog.storage.DiskBudget;
@@ -39,6 +40,8 @@ public final class SegmentRepairer {
     /** A replica also refuses a request while it starts, or cannot open its file. */
     private static final int MAX_REFUSED_ROUND_COUNT = 10;
 
+    private static final int MAX_LEADER_WAIT_COUNT = 40;
+
     private final NodeEnvironment environment;
     private final EventLoop loop;
     private final ClusterView cluster;
@@ -52,6 +55,9 @@ public final class SegmentRepairer {
     private boolean running;
     private boolean stopped;
     private int sourceIndex;
+
+    /** The consecutive attempts in which this replica has led and lacked the space for a repair. */
+    private int leaderWaitCount;
 
     /** The consecutive rounds in which every other replica has refused batches that are damaged here. */
     private int refusedRoundCount;
@@ -117,10 +123,20 @@ public final class SegmentRepairer {
         loop.schedule(RETRY_INTERVAL, this::repairNextSegment);
     }
 
-    /** Without space for the copy, the upload by another ISR member makes the repair unnecessary, if there is one. */
+    /**
+     * Without space for the copy, the upload by another ISR member makes the repair unnecessary. But only the leader uploads, and it stays
+     * the leader if the other disks are full too.
+     */
     private boolean reserveSpace(LocalSegment segment) {
-        boolean isRequired = partition.get().state().isr().stream().allMatch(id -> id == cluster.getBrokerId());
-        return diskBudget.reserveSpace(segment.getSizeBytes(), isRequired);
+        PartitionState state = partition.get().state();
+        leaderWaitCount = state.leaderId() == cluster.getBrokerId() ? leaderWaitCount + 1 : 0;
+        boolean isRequired = leaderWaitCount > MAX_LEADER_WAIT_COUNT
+                || state.isr().stream().allMatch(id -> id == cluster.getBrokerId());
+        if (!diskBudget.reserveSpace(segment.getSizeBytes(), isRequired)) {
+            return false;
+        }
+        leaderWaitCount = 0;
+        return true;
     }
 
     private List<BrokerRegistration> getSources() {
