@@ -109,6 +109,7 @@ Each file records one design decision or measurement: the problem, every option 
 - [expected-writes](expected-writes.md): A tail object waits for the next requests of a producer whose window limits its rate.
 - [write-path-tuning](write-path-tuning.md): Twelve small changes to the write path, of which none was adopted.
 - [write-path-check](write-path-check.md): An independent check of the write path, rolling upgrades and links.
+- [replication-check](replication-check.md): An independent check of stalled followers, automatic moves, direct requests and cold reads.
 - [write-path-measurements](write-path-measurements.md): The write path of 0.3.0 against 0.2.0 and Kafka, with every run.
 - [measurements-0.2.0](measurements-0.2.0.md): The performance tables of 0.2.0, most of them without remote acknowledgements.
 - [control-plane-scale](control-plane-scale.md): 150 stubs of brokers and 100,000 partitions on real controllers, and the next limits.
