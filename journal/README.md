@@ -54,6 +54,7 @@ Each file records one design decision or measurement: the problem, every option 
 - [replay-cost](replay-cost.md): Chunks are cached compressed and decoded into the response; the plan of a fetch.
 - [readers](readers.md): Nodes without replicas serve history from the bucket.
 - [bucket-readers](bucket-readers.md): A reader without the cluster, and the heartbeat that shows the lag of a bucket's replica.
+- [standby-check](standby-check.md): An independent check of that reader, of the lag and of a takeover.
 - [compaction](compaction.md): The leader compacts in the bucket, and never rewrites the replicated log.
 - [scrubber](scrubber.md): Each new object is verified once, and the rest in a slow pass.
 - [s3-client](s3-client.md): The synchronous SDK client, with a thread for each call. **Partly superseded** by direct-requests.

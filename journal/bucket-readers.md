@@ -17,7 +17,7 @@ An idle cluster wrote one increment an hour, and a stream's last key does not sh
 Only the kept option was built. A sample's index is that of the last change that is published within a second; the current index would not reach an idle bucket for an hour.
 
 **A deleted key looks like a late one.** The deletion of a tail object can overtake the metadata with its trim. A strict search would then report the age of the oldest tail object, 15 minutes, for most of the time.
-The first search therefore starts 10 minutes before the last sample. That hides no loss: a hole has later objects above it, so the survey lists its offsets. A running reader remembers what it has seen.
+The first search therefore started 10 minutes before the last sample, on the guess that later objects show a hole's offsets. That [hid losses](standby-check.md), and the search is strict now. A running reader remembers what it has seen.
 
 ## The reader
 
