@@ -39,3 +39,5 @@ Cores of the store's client in three brokers, on an otherwise idle machine. The 
 A slow PUT's connection is now simply closed. The SDK gives no access to a connection, so that had taken a HEAD request and relied on the order of its pool; through a proxy, connections are now replaced only by age.
 
 **Wrong guess.** An earlier estimate put the gain at 2.5% of the CPU time, because it counted only the stages. It is about 5%.
+
+**One difference remains**, which an independent tester (a model) found. The SDK also gave up after 30 s of silence; the direct client has only the timeout by size. An unanswered part of 8 MiB therefore fails after 47 s. Bodies under 3.75 MiB are unaffected.

@@ -49,7 +49,7 @@ One run of 48 s each, before a follower's own lags were limited to doubling its 
 | C | 64, 36, 59, 40, 37 | 3.4 / 7.7 | 13.3 |
 
 **Two of five intervals miss 50 ms.** The third has three pauses instead of two, so the paused leaders alone delay about 0.8% of its records. The first has the first use of the new request and record.
-Neither explanation was tested, and the cause of the higher median of the replication stage was not determined. A and B ran on real processes only on an overloaded machine, where no latency could be compared.
+Neither explanation was tested. The higher median of the replication stage fits the [longer commit intervals](cpu-per-record.md) of that build. A and B ran on real processes only on an overloaded machine, where no latency could be compared.
 
 ## No storm of changes
 
