@@ -30,6 +30,28 @@ The limit for `batching-fleet` is 17 to 25 with one record per request. So that 
 
 The interval is now 2 ms, but only while nearly all batches wait for the bucket: without that wait, a producer's round trip is the commit itself.
 
+## All together
+
+Commit 32d4a5c0 against bfb3c2ba, in three alternating runs on an otherwise idle machine, with three windows of 3 s after 35 s of warm-up. All were verified. Cells have each run's p99 in ms; a star marks a run that passed.
+Kafka did not run beside them.
+
+| `large-batch`, records/s | Consumers, before | After | Replication stage, before | After | Wait for a PUT, before | After |
+|---|---|---|---|---|---|---|
+| 130,000 | 291, 96, 183 | 81, 75, 41\* | 168, 72, 138 | 20, 20, 13 | 62, 47, 48 | 52, 53, 59 |
+| 160,000 | 169, 81, 121 | 45\*, 74, 51\* | 124, 49, 92 | 17, 29, 20 | 58, 46, 50 | 47, 90, 68 |
+| 190,000 | 373, 129, 508 | 62, 92, 86 | 254, 98, 205 | 27, 35, 32 | 77, 50, 63 | 77, 84, 68 |
+| 240,000 | 5,472, 1,352, 762 | 389, 255, 151 | 442, 394, 300 | 175, 59, 61 | 149, 119, 142 | 115, 120, 99 |
+
+| Only the new commit | Consumers | Only the new commit | Consumers |
+|---|---|---|---|
+| `stock`, fixed, 80,000 | 39\*, 34\*, 50\* | `stock`, standard, 65,000 | 48\*, 52\*, 39\* |
+| 100,000 | 48\*, 45\*, 55 | `batching-fleet`, fixed, 60,000 | 35\*, 50, 36\* |
+| 110,000 | 54, 59, 61 | 80,000 | 45\*, 53, 48\* |
+| `stock`, express, 145,000 | 53, 55, 56 | 100,000 | 57, 72, 62 |
+
+- **`stock` gained nothing** against its [earlier runs](write-path-measurements.md), on another instance of the machine. Its limit is the producer's window, not CPU time; the longer commit interval may have cost what the rest gained.
+- **The wait for a PUT is now the longest stage of `large-batch`**, and it has not improved. The tail encoder's lower priority is the likely cause, but was not varied alone.
+
 ## Compressing once: what lost
 
 The leader compresses each byte twice: for the tail object within 20 ms, in pieces of 5 to 25 KB per partition, and for the segment in blocks of up to 256 KiB. A microbenchmark on the benchmark's records, on one CPU of a busy machine,
