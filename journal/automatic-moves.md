@@ -50,3 +50,9 @@ Seeds 0 to 599 passed, and no check had to change.
 
 **Limits.** Reads and disk sizes are not counted. A producer that writes less often than every 10 s counts as idle. The record size is assumed until a partition's first upload.
 A move to a broker whose disk stays full is not redirected. An assignment made with 0.2.0 is not pinned.
+
+## A move just before a restore
+
+Simulator seed 1422 ended with a crash, an automatic replacement 0.5 s later, and 5 ms after that the loss of the controllers and of the new replica's disk. The surviving disks reported the move, so the partition had an erased replica and
+waited for `partition recover`, as after a manual move. The scenario had taken the partitions that may need a recovery from the snapshot alone. It now also takes the replicas at the time of the loss.
+So an automatic move can make a recovery necessary although all three earlier replicas survive.

@@ -13,9 +13,11 @@ import io.tierlog.simulation.cluster.SimulatedCluster;
 import io.tierlog.simulation.fault.DeletionChanges;
 import io.tierlog.simulation.fault.Operator;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -138,17 +140,25 @@ final class FinalScenarios {
                 "Restoring the controllers, without the disks of brokers {}",
                 erasedBrokers.stream().map(SimulatedBroker::getBrokerId).toList());
         cluster.getBrokers().forEach(broker -> broker.getNode().losePower());
+        // The crash can have started an automatic move, which the snapshot lacks and the surviving disks report.
+        Set<PartitionId> affectedPartitions = new HashSet<>(listPartitionsOn(erasedBrokers));
         eraseDisks(erasedBrokers);
         operator.restoreControllers();
         cluster.startAllNodes();
         // An erased replica could have formed an ISR with a broker that no snapshot or surviving disk lists.
-        recoverPartitions(partitions.stream()
-                .filter(partitionId -> erasedBrokers.stream()
+        affectedPartitions.addAll(listPartitionsOn(erasedBrokers));
+        recoverPartitions(
+                partitions.stream().filter(affectedPartitions::contains).toList());
+    }
+
+    private List<PartitionId> listPartitionsOn(List<SimulatedBroker> brokers) {
+        return partitions.stream()
+                .filter(partitionId -> brokers.stream()
                         .anyMatch(broker -> cluster.getPartition(partitionId)
                                 .state()
                                 .replicas()
                                 .contains(broker.getBrokerId())))
-                .toList());
+                .toList();
     }
 
     /** Only {@code affectedPartitions} may need {@code partition recover}; every other one must resume by itself. */
