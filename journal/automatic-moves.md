@@ -54,5 +54,6 @@ A move to a broker whose disk stays full is not redirected. An assignment made w
 ## A move just before a restore
 
 Simulator seed 1422 ended with a crash, an automatic replacement 0.5 s later, and 5 ms after that the loss of the controllers and of the new replica's disk. The surviving disks reported the move, so the partition had an erased replica and
-waited for `partition recover`, as after a manual move. The scenario had taken the partitions that may need a recovery from the snapshot alone. It now also takes the replicas at the time of the loss.
+waited for `partition recover`, as after a manual move. The scenario had taken the partitions that may need a recovery from the snapshot alone. It now also takes the replicas that the surviving disks report.
+A first version took those at the time of the loss; an independent reviewer (a model) showed that this would excuse a move that no disk had stored.
 So an automatic move can make a recovery necessary although all three earlier replicas survive.

@@ -140,12 +140,14 @@ final class FinalScenarios {
                 "Restoring the controllers, without the disks of brokers {}",
                 erasedBrokers.stream().map(SimulatedBroker::getBrokerId).toList());
         cluster.getBrokers().forEach(broker -> broker.getNode().losePower());
-        // The crash can have started an automatic move, which the snapshot lacks and the surviving disks report.
-        Set<PartitionId> affectedPartitions = new HashSet<>(listPartitionsOn(erasedBrokers));
+
         eraseDisks(erasedBrokers);
         operator.restoreControllers();
         cluster.startAllNodes();
         // An erased replica could have formed an ISR with a broker that no snapshot or surviving disk lists.
+        Set<PartitionId> affectedPartitions = new HashSet<>(listPartitionsOn(erasedBrokers));
+        // The crash can have started an automatic move, which the snapshot lacks and the surviving disks report.
+        simulation.runUntil(() -> cluster.getBrokers().stream().allMatch(broker -> broker.findReadyBroker() != null));
         affectedPartitions.addAll(listPartitionsOn(erasedBrokers));
         recoverPartitions(
                 partitions.stream().filter(affectedPartitions::contains).toList());
